@@ -80,8 +80,7 @@ Result<RevocationTarget> resolve_target(const std::string& argument) {
   if (const auto id = rpc::parse_credential_id(argument)) return RevocationTarget{*id};
   const Result<rpc::Credential> credential = rpc::read_credential({.path = argument});
   CIRRUS_RETURN_IF_ERROR(credential);
-  return RevocationTarget{credential->id, credential->id == credential->serial_id,
-                          credential->principal.access == rpc::Access::node};
+  return RevocationTarget{credential->id, credential->principal.access == rpc::Access::node};
 }
 
 // Returns a node of the sequencer or a commit proxy that has not reported `view_id` or a later one.
@@ -142,8 +141,6 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
                            "this command uses credential {:016x}; issue another one and use that",
                            target->id);
     }
-    CIRRUS_CO_RETURN_IF_ERROR(
-        check_enforceable(*target, listing->nodes, options.should_ignore_silent_nodes));
     request.credentials_to_revoke.push_back(target->id);
   }
   const Result<ClusterConfiguration> configuration =

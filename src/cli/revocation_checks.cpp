@@ -25,21 +25,4 @@ Status check_unused(const RevocationTarget& target, const std::vector<NodeStatus
   return {};
 }
 
-Status check_enforceable(const RevocationTarget& target, const std::vector<NodeStatus>& nodes,
-                         bool should_ignore_silent_nodes) {
-  if (target.is_serial_id) return {};
-  for (const NodeStatus& node : nodes) {
-    const NodeReport& report = node.report;
-    const bool is_older = report.credential_id != 0 && report.unique_credential_id == 0;
-    if (!is_older || (!node.is_alive && should_ignore_silent_nodes)) continue;
-    return make_error(
-        ErrorCode::invalid_argument,
-        "node {} or the controller is older than 0.3.0, and may not recognize id {:016x}; upgrade "
-        "every node first, or revoke the file or serial number with `cirruskv` 0.2.0{}",
-        report.node.address.to_string(), target.id,
-        node.is_alive ? "" : "; pass --ignore-silent-nodes if the node will not return");
-  }
-  return {};
-}
-
 }  // namespace cirrus::cli

@@ -11,8 +11,7 @@ namespace cirrus::cli {
 
 struct RevocationTarget {
   rpc::CredentialId id = 0;
-  // Both are known only for a file; the defaults are the safe assumptions for an id.
-  bool is_serial_id = false;
+  // Known only for a file; the default is the safe assumption for an id.
   bool may_be_node = true;
 };
 
@@ -20,11 +19,5 @@ struct RevocationTarget {
 // only be paused or partitioned, and its credential_id is 0 if it has not reached this controller.
 Status check_unused(const RevocationTarget& target, const std::vector<NodeStatus>& nodes,
                     bool should_ignore_silent_nodes);
-
-// A node older than 0.3.0 compares and reports only serial ids. It would keep accepting a
-// credential that is revoked by another id, and check_unused() cannot tell whether it uses that
-// credential.
-Status check_enforceable(const RevocationTarget& target, const std::vector<NodeStatus>& nodes,
-                         bool should_ignore_silent_nodes);
 
 }  // namespace cirrus::cli

@@ -81,9 +81,8 @@ class Database {
   Task<Status> change_tenants(TenantChanges changes);
   Task<Status> set_tenant_quota(Bytes name, TenantQuota quota);
 
-  // As change_tenants(), but returns the commit version, or 0 if a node of release 0.2.0 has not
-  // recorded it. Fails with transaction_too_large if the encoded request exceeds
-  // `size_limit_bytes`.
+  // As change_tenants(), but returns the commit version. Fails with transaction_too_large if the
+  // encoded request exceeds `size_limit_bytes`.
   Task<Result<Version>> commit_tenant_changes(TenantChanges changes,
                                               size_t size_limit_bytes = kMaxTransactionBytes);
 

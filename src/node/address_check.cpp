@@ -45,7 +45,7 @@ Task<Error> AddressCheck::wait_for_address_loss(std::function<bool()> is_registe
     if (!owner.is_ok() || owner->boot_id == context_.boot_id) continue;
     // A stale IP address can lead the coordinator to a node that does not claim this address.
     const Address& address = context_.node.address;
-    if (owner->node != context_.node.id && owner->public_address.value_or(address) != address) {
+    if (owner->node != context_.node.id && owner->public_address != address) {
       CIRRUS_PROBE("a public address leads to a node that has another one");
       continue;
     }

@@ -9,7 +9,7 @@ namespace cirrus {
 struct IdentifyReply {
   NodeId node = 0;
   BootId boot_id = 0;
-  std::optional<Address> public_address;  // Release 0.2.0 neither sets nor forwards it.
+  Address public_address;
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, public_address));
 };
 

@@ -48,10 +48,8 @@ Task<> fetch_list(rpc::Transport& transport, Address node, ListFetch& fetch) {
   const Result<ListRevocationsReply> reply =
       call.is_ready() ? call.take_result() : Error{ErrorCode::timed_out, {}};
   const std::optional<rpc::Credential> credential = transport.find_server_credential(node);
-  // A node of 0.2.0 has no list to offer.
-  if (credential.has_value() && (reply.is_ok() || reply.has_error(ErrorCode::unknown_service))) {
-    if (reply.is_ok())
-      fetch.tally.record_list(node, *credential, reply->ids.value_or(std::vector<uint64_t>()));
+  if (credential.has_value() && reply.is_ok()) {
+    fetch.tally.record_list(node, *credential, reply->ids.value_or(std::vector<uint64_t>()));
     fetch.sources.push_back(node);
   } else {
     ++fetch.failure_count;

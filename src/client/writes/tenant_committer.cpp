@@ -12,34 +12,10 @@ Error make_unknown_outcome_error(const Error& cause) {
       "the change may have applied, but its outcome cannot be determined: {}", cause.to_string());
 }
 
-bool is_final_or_unknown_service(const Error& error) {
-  return is_final_error(error) || error.code == ErrorCode::unknown_service;
-}
-
-bool has_outcome_records(const ListTenantsReply& listing) { return listing.committed_version != 0; }
-
-// A distributor that has ended and one without outcome records both answer unknown_service. The
-// reply to `list_request` distinguishes them.
-Task<Result<RequestOutcome>> cancel_change(ProxyCaller& distributor,
-                                           CancelTenantChangeRequest request,
-                                           const ListTenantsRequest& list_request) {
-  while (true) {
-    const Result<RequestOutcome> outcome =
-        co_await distributor.call_until_answered(request, is_final_or_unknown_service);
-    if (!outcome.has_error(ErrorCode::unknown_service)) co_return outcome;
-    const Result<ListTenantsReply> listing = co_await distributor.call_until_answered(list_request);
-    CIRRUS_CO_RETURN_IF_ERROR(listing);
-    if (!has_outcome_records(*listing)) {
-      co_return Error{ErrorCode::unknown_service, "the distributor's release records no outcomes"};
-    }
-  }
-}
-
 // Succeeds if the change has applied, and fails with commit_expired if it never will.
 Task<Result<TenantChangeReply>> resolve_outcome(ProxyCaller& distributor,
-                                                CancelTenantChangeRequest request,
-                                                const ListTenantsRequest& list_request) {
-  const Result<RequestOutcome> outcome = co_await cancel_change(distributor, request, list_request);
+                                                CancelTenantChangeRequest request) {
+  const Result<RequestOutcome> outcome = co_await distributor.call_until_answered(request);
   if (!outcome.is_ok()) co_return make_unknown_outcome_error(outcome.get_error());
   if (!outcome->is_applied) co_return Error{ErrorCode::commit_expired, {}};
   CIRRUS_PROBE("client finds that a tenant change with a lost reply applied");
@@ -56,13 +32,10 @@ Task<Result<Version>> commit_tenant_request(
   CIRRUS_CO_RETURN_IF_ERROR(connected);
   const ListTenantsRequest list_request{std::move(names), 1};
   for (uint32_t failure_count = 0;;) {
-    const std::optional<rpc::Endpoint> instance = context.follower.get_view()->distributor;
     const Result<ListTenantsReply> listing =
         co_await context.call_and_confirm_history(context.distributor, list_request);
     CIRRUS_CO_RETURN_IF_ERROR(listing);
-    // Only the listing tells whether its distributor records outcomes.
-    const std::optional<size_t> index =
-        instance.has_value() ? context.distributor.find_instance(instance->service) : std::nullopt;
+    const std::optional<size_t> index = context.distributor.choose_instance();
     if (!index.has_value()) continue;
 
     request.request_id = draw_identifier(context.runtime.get_random());
@@ -74,9 +47,8 @@ Task<Result<Version>> commit_tenant_request(
     const bool is_reply_lost =
         !reply.is_ok() && reply.get_error().get_class() == ErrorClass::unknown_outcome;
     if (is_reply_lost) {
-      if (!has_outcome_records(*listing)) co_return make_unknown_outcome_error(reply.get_error());
-      reply = co_await resolve_outcome(
-          context.distributor, {request.request_id, request.metadata_version}, list_request);
+      reply = co_await resolve_outcome(context.distributor,
+                                       {request.request_id, request.metadata_version});
     }
     if (reply.is_ok() || is_reply_lost) {
       // A restored cluster has no record of a change that applied before the restore. The new read

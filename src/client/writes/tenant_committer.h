@@ -12,7 +12,7 @@ namespace cirrus::client {
 // Before each transmission, lists the first tenant in `names`, lets `prepare` complete `request`
 // from that listing, and sets the id and the versions. After any error but
 // commit_unknown_result_fatal and commit_outcome_denied, the change has not applied and never will.
-// Returns the commit version, or 0 if a node of release 0.2.0 has not recorded it.
+// Returns the commit version.
 // `Request` is ChangeTenantsRequest or SetTenantQuotaRequest.
 template <typename Request>
 Task<Result<Version>> commit_tenant_request(DatabaseContext& context, Request& request,

@@ -274,13 +274,6 @@ Status decide_configure_request(ConfigureRequest request, const ClusterStatus& s
   return outcome;
 }
 
-void discard_outdated_drain_targets(ClusterConfiguration& configuration) {
-  // Only a controller of 0.2.0 increments the version without a record. Version 0 has no targets.
-  if (configuration.find_change(configuration.version - 1) == nullptr) {
-    configuration.drain_targets.clear();
-  }
-}
-
 bool is_request_expired(const ConfigureRequest& request, const ControllerTime& now) {
   return request.expiry.has_value() &&
          (request.expiry->term_id != now.term_id || request.expiry->elapsed <= now.elapsed);

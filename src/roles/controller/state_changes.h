@@ -34,11 +34,6 @@ void apply_configure_request(const ConfigureRequest& request, ClusterConfigurati
 Status decide_configure_request(ConfigureRequest request, const ClusterStatus& status,
                                 ClusterConfiguration& configuration);
 
-// Clears `drain_targets` if a controller of 0.2.0 made the last change. Such a controller ignores
-// the targets, so that change may have undone or finished any drain. Requires: a call precedes each
-// decide_configure_request(), whose record would hide that change.
-void discard_outdated_drain_targets(ClusterConfiguration& configuration);
-
 bool is_request_expired(const ConfigureRequest& request, const ControllerTime& now);
 
 // Whether the request begins or extends a maintenance.

@@ -54,7 +54,6 @@ Task<Status> StateStore::write(ClusterState state) {
 
 ClusterState StateStore::begin_change() {
   ClusterState state = state_;
-  discard_outdated_drain_targets(state.configuration);
   decided_requests_.clear();
   std::erase_if(waiting_requests_, kIsAbandoned);
   if (waiting_requests_.empty()) return state;

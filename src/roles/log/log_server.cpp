@@ -134,35 +134,9 @@ Task<Result<EntryPage>> LogServer::handle_read_tail(ReadTailRequest request) {
   co_return co_await store_->read_from_disk(request.query);
 }
 
-// Release 0.2.0 ignores `last_readable_version`, and would wait there without limit.
 Task<> LogServer::handle_subscribe(SubscribeRequest request,
                                    rpc::StreamWriter<StreamBatch> writer) {
-  const std::optional<Version> gap_version = find_ignored_gap(request);
-  if (!gap_version.has_value() || request.position < *gap_version) {
-    if (gap_version.has_value()) request.end_version = gap_version;
-    co_await subscriptions_.serve(request, std::move(writer));
-  } else if (request.skips_trimmed_versions) {
-    writer.write({.end_version = request.end_version.value_or(request.position),
-                  .known_committed_version = store_->get_known_committed_version()});
-    writer.fail({ErrorCode::end_of_stream, {}});
-  } else {
-    writer.fail(make_error(ErrorCode::stream_trimmed,
-                           "position {} has reached last_readable_version {}", request.position,
-                           *gap_version));
-  }
-}
-
-// Returns the `last_readable_version` of this log's group, if `request` ends where the group would
-// end without it. Any other `end_version` may stem from a later view than this node has.
-std::optional<Version> LogServer::find_ignored_gap(const SubscribeRequest& request) const {
-  const std::shared_ptr<const ClusterView>& view = context_.views.get();
-  if (view == nullptr) return std::nullopt;
-  const std::vector<Generation>& generations = view->state.generations;
-  const auto own = std::ranges::find(generations, id_.generation, &Generation::id);
-  if (own == generations.end() || std::next(own) == generations.end()) return std::nullopt;
-  const LogGroup& group = own->log_groups[own->get_group_index(request.stream)];
-  const Version end_version = group.last_surviving_version.value_or(std::next(own)->begin_version);
-  return request.end_version == end_version ? group.last_readable_version : std::nullopt;
+  co_await subscriptions_.serve(request, std::move(writer));
 }
 
 Error LogServer::make_fenced_error() const {

@@ -44,7 +44,6 @@ class LogServer final : public Role {
   Task<Result<EntryPage>> handle_read_tail(ReadTailRequest request);
   Task<> handle_subscribe(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer);
 
-  std::optional<Version> find_ignored_gap(const SubscribeRequest& request) const;
   bool is_reclaimable() const;
   Error make_fenced_error() const;
   void set_failure(std::optional<Error>& slot, std::optional<Error> failure);

@@ -45,23 +45,6 @@ class Drain : public ClusterFixture {
     for (const NodeId node : old_log_ids) ASSERT_TRUE(wait_until_retired(node));
   }
 
-  // Changes the register as a controller of 0.2.0 does, which leaves the newer fields as they are.
-  void configure_as_earlier_version(const std::function<void(std::vector<NodeId>&)>& change_nodes) {
-    RegisterClient client(cluster->get_transport(),
-                          cluster->inspect().view->state.get_coordinator_addresses());
-    run_transactions(2s);
-    Process& controller = cluster->find_role(RoleKind::controller);
-    Result<ClusterState> state = cluster->run(client.claim());
-    ASSERT_TRUE(state.is_ok());
-    change_nodes(state->configuration.drained_nodes);
-    ++state->configuration.version;
-    const Status status = cluster->run(client.write(*state));
-    ASSERT_TRUE(status.is_ok()) << status.get_error().message;
-    controller.restart();
-    run_transactions(10s);
-    ASSERT_EQ(get_configuration().version, state->configuration.version);
-  }
-
   static void add_quarantine_directory(Process& node) {
     SimulatedFileSystem file_system(node.get_device());
     ASSERT_TRUE(file_system.create_directory("quarantine-1").is_ok());
@@ -138,34 +121,6 @@ TEST_F(Drain, RetiredNodeRefusesALogAfterARestartWithoutAView) {
   ASSERT_FALSE(reply.is_ok());
   EXPECT_NE(reply.get_error().message.find("is retired"), std::string::npos)
       << reply.get_error().message;
-}
-
-// The suite KnownIssue of this program has another fixture.
-class KnownIssueOfDrain : public Drain {};
-
-// A controller of 0.2.0 publishes no retirement, and may recruit a drained node.
-TEST_F(KnownIssueOfDrain, NodeThatWasDownThroughoutItsDrainAcceptsALog) {
-  start_cluster();
-  Process& node = add_node(kLogOnly);
-  const NodeId id = get_node_id(node);
-  const NodeInfo info = cluster->inspect().reports.at(id).node;
-  node.crash();
-  ASSERT_TRUE(configure({.nodes_to_drain = {id}}).is_ok());
-  ASSERT_TRUE(wait_until_retired(id, 120s));
-  RecruitLogRequest request{.instance = {info, 1000},
-                            .generation = cluster->inspect().view->get_generation()};
-  ++request.generation.id;
-  request.generation.log_groups = {{.replicas = {request.instance}}};
-
-  // The recovery waits for the logs, so no view tells the node of its retirement.
-  const ProcessList logs = cluster->find_roles(RoleKind::log);
-  for (Process* other : get_other_nodes(logs)) other->crash();
-  for (Process* log : logs) log->pause();
-  for (Process* other : get_other_nodes(logs)) other->restart();
-  get_world().run_for(5s);
-  auto call = cluster->get_transport().call({node.get_address(), kNodeService}, request);
-  const Result<rpc::Empty> reply = cluster->run(make_task<Result<rpc::Empty>>(std::move(call)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(reply.is_ok()), "reply.is_ok()");
 }
 
 TEST_F(Drain, UndoOfAZoneCoversANodeThatTheControllerHasNeverSeen) {
@@ -341,52 +296,6 @@ TEST_F(Drain, UndoOfOneNodeEndsTheDrainOfItsZone) {
   ASSERT_TRUE(configure({.targets_to_undrain = {target}}).is_ok());
   run_transactions(2s);
   EXPECT_FALSE(get_configuration().is_drained(node));
-}
-
-TEST_F(Drain, UndoByAControllerOfAnEarlierVersionLasts) {
-  start_cluster();
-  Process& holder = add_node(kStorageOnly);
-  const NodeId node = get_node_id(holder);
-  const DrainTarget target{.address = holder.get_address().to_string()};
-  add_quarantine_directory(holder);
-  ASSERT_TRUE(configure({.targets_to_drain = {target}})->is_drained(node));
-  configure_as_earlier_version([&](auto& drained_nodes) { std::erase(drained_nodes, node); });
-  EXPECT_FALSE(get_configuration().is_drained(node));
-
-  // A later drain keeps its target.
-  ASSERT_TRUE(configure({.targets_to_drain = {target}}).is_ok());
-  run_transactions(5s);
-  EXPECT_EQ(get_configuration().drain_targets, std::vector{target});
-}
-
-TEST_F(Drain, RepetitionByAnEarlierVersionLeavesAReplacementUndrained) {
-  start_cluster();
-  Process& holder = add_node(kStorageOnly);
-  const NodeId node = get_node_id(holder);
-  add_quarantine_directory(holder);
-  const DrainTarget target{.address = holder.get_address().to_string()};
-  ASSERT_TRUE(configure({.targets_to_drain = {target}}).is_ok());
-  configure_as_earlier_version([](auto& /*drained_nodes*/) {});
-  holder.crash();
-  holder.wipe_disk();
-  holder.restart();
-  run_transactions(5s);
-  EXPECT_EQ(get_configuration().drained_nodes, std::vector{node});
-}
-
-// The retirement predates the undo, and nothing in the register shows that undo.
-TEST_F(KnownIssueOfDrain, NodeThatAnEarlierVersionDrainsAgainCountsAsRetired) {
-  start_cluster();
-  Process& holder = add_node(kStorageOnly);
-  const NodeId node = get_node_id(holder);
-  ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
-  ASSERT_TRUE(wait_until_retired(node));
-  configure_as_earlier_version([&](auto& drained_nodes) { std::erase(drained_nodes, node); });
-  add_quarantine_directory(holder);
-  run_transactions(5s);
-  configure_as_earlier_version([&](auto& drained_nodes) { drained_nodes.push_back(node); });
-  ASSERT_TRUE(has_blocker(node, "quarantined data"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_configuration().is_retired(node)), "is_retired");
 }
 
 TEST_F(Drain, QuarantinedDataBlocksItAlsoWhileTheNodeIsDown) {

@@ -111,40 +111,6 @@ TEST_F(StaggeredRestore, CopiesEndBeforeAGenerationThatNoSnapshotHolds) {
   EXPECT_EQ(read_value("third key"), "absent");
 }
 
-// Reads the first generation of `view` as release 0.2.0 does, which ignores
-// `last_readable_version`.
-Task<Status> read_across_gap(rpc::Transport& transport, ClusterView view,
-                             bool skips_trimmed_versions) {
-  LogGroup& group = view.state.generations[0].log_groups[0];
-  Version position = std::exchange(group.last_readable_version, std::nullopt).value() - 1;
-  const Version end_version = view.state.generations[1].begin_version;
-  ViewHolder views;
-  views.update(std::move(view));
-  StreamCursor cursor(
-      transport, views, kMetadataSnapshotStream, position,
-      {.is_committed_only = true, .skips_trimmed_versions = skips_trimmed_versions});
-  while (position < end_version) {
-    const std::optional<Result<CursorBatch>> next =
-        co_await run_with_timeout(cursor.read_next(), 10s);
-    if (!next.has_value())
-      co_return make_error(ErrorCode::timed_out, "no batch follows position {}", position);
-    CIRRUS_CO_RETURN_IF_ERROR(*next);
-    position = (*next)->batch.end_version;
-  }
-  co_return Status();
-}
-
-TEST_F(StaggeredRestore, ReaderOfThePreviousReleaseDoesNotWaitAtTheGap) {
-  take_early_snapshots({});
-  replace_log_nodes();
-  restore_snapshots();
-  const ClusterView view = *cluster->inspect().view;
-  ASSERT_TRUE(view.state.generations[0].log_groups[0].last_readable_version.has_value());
-  EXPECT_TRUE(cluster->run(read_across_gap(cluster->get_transport(), view, false))
-                  .has_error(ErrorCode::stream_trimmed));
-  EXPECT_TRUE(cluster->run(read_across_gap(cluster->get_transport(), view, true)).is_ok());
-}
-
 TEST_F(StaggeredRestore, RecoveryWithoutTheLastLogsReadsTheRetiredGeneration) {
   take_early_snapshots({});
   retire_generation();
