@@ -87,6 +87,14 @@ void Transaction::discard_attempt() {
   cancel();
 }
 
+void Transaction::release_reservation() {
+  if (identity_.conflict_count < kMinReservingConflictCount || attempt_->is_commit_started())
+    return;
+  if (const auto& tenant = tenant_.entry_->current) {
+    context_.committer.release_reservation(tenant->id, identity_);
+  }
+}
+
 Status Transaction::check_usable() {
   if (attempt_->is_commit_running() && options_.is_commit_protected) {
     attempt_->interrupt({ErrorCode::used_during_commit, {}});
@@ -329,6 +337,7 @@ std::optional<Instant> Transaction::find_local_commit_deadline() const {
 
 bool Transaction::try_commit_locally() {
   if (!attempt_->is_commit_local() || get_remaining_time() <= Duration::zero()) return false;
+  release_reservation();
   attempt_->finish_commit({});
   return true;
 }
@@ -337,6 +346,7 @@ Task<Status> Transaction::commit(TenantCommit tenant_commit) {
   if (!tenant_commit && try_commit_locally()) co_return Status();
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
   CIRRUS_CO_RETURN_IF_ERROR(check_committable());
+  if (!tenant_commit && attempt->get_writes().is_read_only()) release_reservation();
   auto cancellation = cancel_on_destruction(*attempt);
   CommitRequest& request = attempt->get_writes().get_request();
   client::DatabaseContext& context = context_;  // This Transaction may be destroyed meanwhile.
@@ -398,8 +408,12 @@ Task<Status> Transaction::on_error(Error error) {
       co_await attempt->run_interruptibly(sleep_before_retry(delay), get_remaining_time());
   // After an interruption, this Transaction may no longer exist.
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  cancel();
-  if (!is_retried) co_return error;
+  if (!is_retried) {
+    cancel();
+    co_return error;
+  }
+  // The next attempt keeps any reservation.
+  attempt_->interrupt({ErrorCode::transaction_cancelled, {}});
   ++retry_count_;
   if (error.code == ErrorCode::not_committed) ++identity_.conflict_count;
   attempt_ = make_attempt();
@@ -433,7 +447,10 @@ Duration Transaction::draw_retry_delay(ErrorCode code) {
   return draw_backoff(random, retry_count_, context_.options.min_backoff, max_delay);
 }
 
-void Transaction::cancel() { attempt_->interrupt({ErrorCode::transaction_cancelled, {}}); }
+void Transaction::cancel() {
+  release_reservation();
+  attempt_->interrupt({ErrorCode::transaction_cancelled, {}});
+}
 
 void Transaction::reset() {
   discard_attempt();

@@ -161,6 +161,8 @@ class Transaction {
   void add_mutation(const MutationView& mutation);
   boost::intrusive_ptr<client::Attempt> make_attempt() const;
   void discard_attempt();
+  // Call it when the attempt ends. Has no effect if the attempt has begun its commit.
+  void release_reservation();
   Duration get_remaining_time() const;
   Duration draw_conflict_delay();
   Duration draw_retry_delay(ErrorCode code);

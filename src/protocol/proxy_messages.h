@@ -126,6 +126,9 @@ struct CommitRequest {
                 (13, tenant_map_read_names));
 };
 
+// An attempt with this `conflict_count` or more may hold a read reservation at the sequencer.
+inline constexpr uint32_t kMinReservingConflictCount = 5;
+
 // Waits for the version of an early conflict. The reply is a committed version, but not a read
 // version: it may miss acknowledged commits, or lie below the requested one.
 struct AwaitCommitRequest {

@@ -59,7 +59,8 @@ struct RetryRelease {
   Version batch_version = 0;
   uint32_t batch_index = 0;
   Version min_read_version = 0;
-  CIRRUS_FIELDS((1, batch_version), (2, batch_index), (3, min_read_version));
+  bool can_resend = false;  // See AwaitRetryReply.
+  CIRRUS_FIELDS((1, batch_version), (2, batch_index), (3, min_read_version), (4, can_resend));
 };
 
 using SessionEvent = std::variant<CommitNotice, BatchGrant, EmptyGrant, DeltaGrant, RetryRelease>;

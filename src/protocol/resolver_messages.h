@@ -77,7 +77,9 @@ struct ResolveRequest {
 
 struct AwaitRetryReply {
   Version version = 0;  // The retry's read version must be at or above this one.
-  CIRRUS_FIELDS((1, version));
+  // Set for a first attempt whose reads are still current, so that only a reservation rejected it.
+  bool can_resend = false;
+  CIRRUS_FIELDS((1, version), (2, can_resend));
 };
 
 // Replies when a transaction that this resolver has rejected should retry.

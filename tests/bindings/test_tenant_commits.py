@@ -167,29 +167,21 @@ def test_range_clear_omits_default_after_its_deletion_was_overwritten(database):
     assert tr[key].present()
 
 
-def test_refusal_is_final_if_its_reads_are_too_old_to_check(database, tenant_name):
+@pytest.mark.parametrize("read_key", [b"key", b"unwritten"])
+def test_old_read_precedes_tenant_not_empty(database, tenant_name, read_key):
+    def delete_tenant():
+        tr.add_read_conflict_key(read_key)
+        tr.options.set_special_key_space_enable_writes()
+        del tr[TENANT_MAP_PREFIX + tenant_name.encode()]
+        tr.commit().wait()
+
     tenant = database.open_tenant(tenant_name.encode())
     tenant[b"key"] = b"value"
     tr = tenant.create_transaction()
     tr.set_read_version(1)
-    tr.add_read_conflict_key(b"unwritten")
-    tr.options.set_special_key_space_enable_writes()
-    del tr[TENANT_MAP_PREFIX + tenant_name.encode()]
+    with expect_error(TRANSACTION_TOO_OLD):
+        delete_tenant()
+    tr.on_error(TRANSACTION_TOO_OLD).wait()
     with expect_error(TENANT_NOT_EMPTY):
-        tr.commit().wait()
+        delete_tenant()
     del tenant[b"key"]
-
-
-@pytest.mark.xfail(strict=True, reason="the refusal is final unless the resolvers find a conflict")
-def test_old_outdated_read_precedes_tenant_not_empty(database, tenant_name):
-    tenant = database.open_tenant(tenant_name.encode())
-    tr = tenant.create_transaction()
-    tr.set_read_version(1)
-    tr.add_read_conflict_key(b"key")
-    tenant[b"key"] = b"value"
-    tr.options.set_special_key_space_enable_writes()
-    del tr[TENANT_MAP_PREFIX + tenant_name.encode()]
-    with pytest.raises(fdb.FDBError) as failure:
-        tr.commit().wait()
-    del tenant[b"key"]
-    assert failure.value.code in (NOT_COMMITTED, TRANSACTION_TOO_OLD)

@@ -7,6 +7,14 @@ import os
 from harness import wait_until
 
 
+def wait_until_over_quota(cluster):
+    def is_any_tenant_over_quota():
+        tenants = json.loads(cluster.run("tenant", "list", "--json", "--sizes").stdout)
+        return any(tenant["over_storage_quota"] for tenant in tenants)
+
+    wait_until(is_any_tenant_over_quota, "a tenant over its storage quota")
+
+
 def test_default_storage_quota_refuses_growth_until_it_is_raised(small_cluster):
     def insert_rows(tenant, indexes):
         script = "".join(f"set key{index} {'v' * 50_000}\n" for index in indexes)
@@ -18,7 +26,9 @@ def test_default_storage_quota_refuses_growth_until_it_is_raised(small_cluster):
     assert "storage_bytes 90000\n" in small_cluster.run("tenant", "default-quota").stdout
     small_cluster.run("tenant", "create", "shop")
     assert insert_rows("shop", [0, 1]).returncode == 0
-    wait_until(lambda: "exceeds its quota" in insert_rows("shop", [0]).stderr, "a refusal")
+    wait_until_over_quota(small_cluster)
+    assert "exceeds its quota" in insert_rows("shop", [2]).stderr
+    assert insert_rows("shop", [0]).returncode == 0
     assert insert_rows("default", range(10)).returncode == 0
 
     default, shop = json.loads(small_cluster.run("tenant", "list", "--json", "--sizes").stdout)
@@ -52,7 +62,8 @@ def test_tenant_that_is_emptied_over_its_storage_quota_can_grow_again(small_clus
     assert run_shell(f"begin\n{rows}commit\n").returncode == 0
     wait_until(lambda: count_persisted_replicas() >= 3, "the rows are in table files")
     small_cluster.run("tenant", "quota", "shop", "--storage", "500kB")
-    wait_until(lambda: "exceeds its quota" in run_shell("set probe 1\n").stderr, "a refusal")
+    wait_until_over_quota(small_cluster)
+    assert "exceeds its quota" in run_shell("set probe 1\n").stderr
 
     assert run_shell("clearrange a z\n").returncode == 0
     wait_until(lambda: run_shell("set probe 1\n").returncode == 0, "an accepted write")

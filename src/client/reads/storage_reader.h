@@ -169,7 +169,11 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
       }
       if (reaction == Reaction::failover) {
         // Replicas that lag never learn that the shard has moved, so they cannot say so.
-        if (!reply.has_error(ErrorCode::server_overloaded)) forget_shard(tenant, target);
+        // One that is overloaded but serves no read may have a hung disk, and a replacement.
+        const bool is_serving =
+            reply.has_error(ErrorCode::server_overloaded) &&
+            replicas.has_replied_since(runtime_.get_time() - options_.stall_timeout);
+        if (!is_serving) forget_shard(tenant, target);
         co_return reply;
       }
       if (runtime_.get_time() - start_time > options_.max_read_duration) {

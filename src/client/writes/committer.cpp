@@ -118,6 +118,24 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
   }
 }
 
+void Committer::release_reservation(TenantId tenant, RetryIdentity identity) {
+  tasks_.spawn(send_empty_commit(tenant, identity));
+}
+
+// The arrival of any commit of the holder ends its reservation. A failure only lets that expire.
+Task<> Committer::send_empty_commit(TenantId tenant, RetryIdentity identity) {
+  const std::optional<size_t> proxy_index = proxies_.choose_instance();
+  const std::optional<Version> expiry = estimate_expiry(margin_.get_initial_margin());
+  if (!proxy_index.has_value() || !expiry.has_value()) co_return;
+  ++last_id_.sequence;
+  const CommitRequest request{.tenant = tenant,
+                              .id = last_id_,
+                              .expiry_version = *expiry,
+                              .transaction_id = identity.transaction_id,
+                              .conflict_count = identity.conflict_count};
+  static_cast<void>(co_await proxies_.call_instance(*proxy_index, request));
+}
+
 // After a recovery, the resend would take several round trips to busy proxies, only to be refused.
 Status Committer::check_read_version(const CommitRequest& request) const {
   const Version oldest_version = observation_.version - follower_.get_view()->limits.read_window;

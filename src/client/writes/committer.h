@@ -4,6 +4,7 @@
 
 #include "client/reads/read_version_batcher.h"
 #include "client/reads/storage_reader.h"
+#include "client/retry_identity.h"
 #include "client/writes/expiry_margin.h"
 
 namespace cirrus::client {
@@ -20,7 +21,12 @@ class Committer {
   // will.
   Task<Result<CommitReply>> commit(CommitRequest& request, TenantShards& tenant);
 
+  // Ends the read reservation of an attempt that will send no commit, so that other writers need
+  // not wait for its expiry.
+  void release_reservation(TenantId tenant, RetryIdentity identity);
+
  private:
+  Task<> send_empty_commit(TenantId tenant, RetryIdentity identity);
   Status check_read_version(const CommitRequest& request) const;
 
   // Returns nothing if the observed version is too old for an expiry `margin` in the future.

@@ -6,11 +6,12 @@
 namespace cirrus::commit_proxy {
 
 Admission::Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant,
-                     PausedGrowthBudget& growth_budget)
+                     PausedGrowthBudget& growth_budget, QuotaTolerance& quota_tolerance)
     : metadata_(metadata),
       view_(view),
       grant_(grant),
       growth_budget_(growth_budget),
+      quota_tolerance_(quota_tolerance),
       max_commit_bytes_(grant.max_commit_bytes) {
   for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.refuses_any_growth();
 }
@@ -44,7 +45,10 @@ Status Admission::check_permission(const CommitRequest& request,
                       escape_bytes(tenant->name));
   }
   CIRRUS_RETURN_IF_ERROR(check_suspension(request));
-  if (summary.can_grow) CIRRUS_RETURN_IF_ERROR(check_growth(request, *tenant));
+  if (summary.can_grow) {
+    CIRRUS_RETURN_IF_ERROR(check_storage_quota(*tenant, summary));
+    CIRRUS_RETURN_IF_ERROR(check_growth(request, *tenant));
+  }
   return check_log_space(request.mutations.get_byte_size());
 }
 
@@ -127,12 +131,21 @@ Status Admission::check_suspension(const CommitRequest& request) const {
   return {};
 }
 
-Status Admission::check_growth(const CommitRequest& request, const TenantInfo& tenant) const {
-  if (tenant.is_over_storage_quota) {
-    return make_error(ErrorCode::storage_quota_exceeded,
-                      "tenant \"{}\" exceeds its quota of {} bytes; clear data or raise the quota",
-                      escape_bytes(tenant.name), tenant.quota.storage_bytes);
+Status Admission::check_storage_quota(const TenantInfo& tenant,
+                                      const RequestSummary& summary) const {
+  if (!tenant.is_over_storage_quota) return {};
+  if (!summary.growth.has_value()) {
+    return make_resend_error("the tenant exceeded its storage quota while the commit was queued");
   }
+  if (quota_tolerance_.can_admit(tenant, *summary.growth)) return {};
+  return make_error(ErrorCode::storage_quota_exceeded,
+                    "tenant \"{}\" exceeds its quota of {} bytes, and the transaction adds up to "
+                    "{} bytes; clear data or raise the quota",
+                    escape_bytes(tenant.name), tenant.quota.storage_bytes,
+                    summary.growth->max_bytes);
+}
+
+Status Admission::check_growth(const CommitRequest& request, const TenantInfo& tenant) const {
   if (view_.is_log_space_low) {
     return make_error(ErrorCode::disk_full, "a log's disk is almost full; add a machine");
   }

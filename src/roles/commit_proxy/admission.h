@@ -4,6 +4,7 @@
 #include "protocol/metadata.h"
 #include "protocol/proxy_session_messages.h"
 #include "roles/commit_proxy/paused_growth_budget.h"
+#include "roles/commit_proxy/quota_tolerance.h"
 #include "roles/commit_proxy/transaction.h"
 
 namespace cirrus::commit_proxy {
@@ -12,7 +13,7 @@ namespace cirrus::commit_proxy {
 class Admission {
  public:
   Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant,
-            PausedGrowthBudget& growth_budget);
+            PausedGrowthBudget& growth_budget, QuotaTolerance& quota_tolerance);
 
   const Metadata& get_metadata() const { return metadata_; }
 
@@ -22,10 +23,16 @@ class Admission {
   // Also reserves the transaction's space in the batch's record.
   Status admit_transaction(const CommitRequest& request, const RequestSummary& summary);
 
+  // Call it for each admitted transaction that the resolvers have accepted.
+  void record_commit(TenantId tenant, const RequestSummary& summary) {
+    quota_tolerance_.record_commit(tenant, summary);
+  }
+
  private:
   Status reserve_logged_bytes(const CommitRequest& request);
   Status check_log_space(size_t byte_count) const;
   Status check_suspension(const CommitRequest& request) const;
+  Status check_storage_quota(const TenantInfo& tenant, const RequestSummary& summary) const;
   Status check_growth(const CommitRequest& request, const TenantInfo& tenant) const;
   Status check_teams(const CommitRequest& request, const TenantInfo& tenant) const;
 
@@ -33,6 +40,7 @@ class Admission {
   const ClusterView& view_;
   VersionGrant grant_;
   PausedGrowthBudget& growth_budget_;
+  QuotaTolerance& quota_tolerance_;
   std::optional<uint64_t> max_commit_bytes_;
   size_t admitted_bytes_ = 0;
   bool has_full_team_ = false;

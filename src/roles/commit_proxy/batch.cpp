@@ -61,14 +61,18 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
       CIRRUS_PROBE("a submitted commit is refused at its version");
       decision.answers.push_back({id, status.get_error()});
     } else if (verdicts[index] == Verdict::conflict) {
-      decision.conflicts.push_back(
-          {id, index, request.accepts_early_conflict, request.read_ranges.empty()});
+      decision.conflicts.push_back({id, index, request.accepts_early_conflict,
+                                    request.read_ranges.empty() || summary.has_only_added_reads});
+    } else if (verdicts[index] == Verdict::too_old && summary.has_only_added_reads) {
+      decision.answers.push_back(
+          {id, make_resend_error("the measurement of its growth is too old")});
     } else if (verdicts[index] != Verdict::accepted) {
       decision.answers.push_back({id, make_verdict_error(verdicts[index], request, version)});
     } else {
       if (summary.has_versionstamps) {
         substitute_versionstamps(request.mutations, make_versionstamp(version, index));
       }
+      admission.record_commit(request.tenant, summary);
       record.add_transaction(shards, request.tenant, request.mutations);
       Writer(outcomes).write_fixed(OutcomeEntry{request.id.client, request.id.sequence, index});
       decision.answers.push_back({id, CommitReply{version, index}});

@@ -26,7 +26,8 @@ struct Conflict {
   RequestId id = 0;
   uint32_t batch_index = 0;
   bool accepts_early_reply = false;
-  bool is_blind_write = false;
+  // Whether none of the application's reads is known to be outdated, so the client may resend it.
+  bool can_resend = false;
 };
 
 struct BatchDecision {

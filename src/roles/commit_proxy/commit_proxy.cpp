@@ -6,6 +6,7 @@
 
 #include "cluster/status/health_reporter.h"
 #include "roles/commit_proxy/commit_queue.h"
+#include "roles/commit_proxy/growth_checker.h"
 #include "roles/commit_proxy/proxy_state.h"
 #include "roles/commit_proxy/request_reducer.h"
 #include "rpc/reservation_service.h"
@@ -42,6 +43,9 @@ class CommitProxy final : public Role {
         reducer_(context.runtime.get_scheduler(), options,
                  std::bind_front(&CommitQueue::add_transaction, &queue_)),
         state_(options, layout, proxy_index_),
+        growth_checker_(context.transport, state_.get_metadata(),
+                        layout.roles.sequencer.get_endpoint(),
+                        std::bind_front(&RequestReducer::add_transaction, &reducer_)),
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &CommitProxy::handle_commit);
@@ -72,7 +76,7 @@ class CommitProxy final : public Role {
     if (!queue_.is_dominant(request.tenant)) state_.count_arrival();
     const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
     if (!summary.is_ok()) return responder.fail(summary.get_error());
-    reducer_.add_transaction(
+    growth_checker_.add_transaction(
         std::make_unique<Transaction>(std::move(request), *summary, std::move(responder)));
   }
 
@@ -231,6 +235,7 @@ class CommitProxy final : public Role {
   CommitQueue queue_;
   RequestReducer reducer_;
   ProxyState state_;
+  GrowthChecker growth_checker_;
   std::deque<BatchCharges> open_charges_;  // Of each uncommitted batch, oldest first.
   HashMap<RequestId, OpenCommit> open_commits_;
   RequestId last_request_id_ = 0;

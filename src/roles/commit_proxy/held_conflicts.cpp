@@ -22,8 +22,9 @@ void HeldConflicts::add_batch(Version version, const BatchDecision& decision) {
 void HeldConflicts::apply_release(const RetryRelease& release, Version committed_version) {
   const auto entry = unreleased_.extract({release.batch_version, release.batch_index});
   if (entry.empty()) return;
-  const Conflict& conflict = entry.mapped();
-  if (conflict.is_blind_write || release.min_read_version <= committed_version) {
+  Conflict& conflict = entry.mapped();
+  conflict.can_resend |= release.can_resend;
+  if (conflict.can_resend || release.min_read_version <= committed_version) {
     return answer_conflict(conflict);
   }
   if (!conflict.accepts_early_reply || !is_contended()) {
@@ -35,12 +36,11 @@ void HeldConflicts::apply_release(const RetryRelease& release, Version committed
       {conflict.id, CommitReply{.version = release.min_read_version, .is_early_conflict = true}});
 }
 
-// Clients of every release resend on `tenant_locked`, and do not count it as a proxy failure.
 void HeldConflicts::answer_conflict(const Conflict& conflict) {
   answers_.push_back(
       {conflict.id,
-       conflict.is_blind_write
-           ? make_error(ErrorCode::tenant_locked, "another transaction had reserved a written key")
+       conflict.can_resend
+           ? make_resend_error("another transaction had reserved or changed a written key")
            : Error{ErrorCode::not_committed, {}}});
 }
 

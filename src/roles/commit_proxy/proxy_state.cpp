@@ -38,7 +38,7 @@ SubmitBatchMessage ProxyState::submit_batch(std::vector<Commit> commits, size_t 
   SubmitBatchMessage submission{.proxy_index = proxy_index_,
                                 .is_contended = conflicts_.is_contended(),
                                 .can_defer_blind_writes = true};
-  const Admission admission(metadata_, view, last_grant_, growth_budget_);
+  const Admission admission(metadata_, view, last_grant_, growth_budget_, quota_tolerance_);
   submitted_batches_.push_back({Batch(std::move(commits), admission, submission), work_bytes, now});
   open_bytes_ += work_bytes;
   pacer_.record_batch_start(now);
@@ -74,9 +74,9 @@ void ProxyState::apply_batch_grant(const BatchGrant& event, const ClusterView& v
   if (maintenance_.has_value() && now >= maintenance_->get_due_time()) {
     maintenance_->write(metadata_, view.state, version, now, record);
   }
-  BatchDecision decision =
-      batch.apply_grant(event, Admission(metadata_, view, event.grant, growth_budget_),
-                        get_outcome_bucket(proxy_index_), record);
+  BatchDecision decision = batch.apply_grant(
+      event, Admission(metadata_, view, event.grant, growth_budget_, quota_tolerance_),
+      get_outcome_bucket(proxy_index_), record);
   append_record(event.grant, std::move(record));
   for (GroupAppend& append : std::span(output_.appends).last(generation_.log_groups.size())) {
     append.is_awaited = true;

@@ -71,6 +71,7 @@ class ProxyState {
   Version get_min_next_version() const {
     return std::max(last_grant_.version, committed_version_) + 1;
   }
+  const Metadata& get_metadata() const { return metadata_; }
   Version get_committed_version() const { return committed_version_; }
   // The session reports every commit through this version.
   Version get_watched_version() const { return watched_version_; }
@@ -101,6 +102,7 @@ class ProxyState {
   uint32_t proxy_index_;
   BatchPacer pacer_;
   PausedGrowthBudget growth_budget_;
+  QuotaTolerance quota_tolerance_;
   std::optional<Maintenance> maintenance_;  // Only in the first proxy.
   Metadata metadata_;                       // With every delta that the session has delivered.
   VersionGrant last_grant_;

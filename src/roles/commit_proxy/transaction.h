@@ -7,6 +7,12 @@
 
 namespace cirrus::commit_proxy {
 
+// The result of a GrowthChecker.
+struct CheckedGrowth {
+  int64_t max_bytes = 0;  // Negative if the transaction frees space.
+  bool changes_stored_row = false;
+};
+
 // What validation learns about a request.
 struct RequestSummary {
   uint32_t range_clear_count = 0;
@@ -15,6 +21,9 @@ struct RequestSummary {
   bool can_grow = false;  // False if every mutation only removes data.
   // Whether the reduction has covered the versionstamped keys with write conflict ranges.
   bool are_versionstamped_keys_listed = false;
+  // Whether the client sent no read conflict range, so that any is the GrowthChecker's.
+  bool has_only_added_reads = false;
+  std::optional<CheckedGrowth> growth;  // Set if the tenant was over its storage quota on arrival.
 };
 
 // Checks all that does not depend on the commit version or the metadata.
@@ -40,6 +49,12 @@ using TransactionPointer = std::unique_ptr<Transaction>;
 
 // Turns each versionstamped mutation into a `set`.
 void substitute_versionstamps(MutationList& mutations, BytesView versionstamp);
+
+// Clients of every release resend a commit on `tenant_locked`, and do not count it as a proxy
+// failure.
+inline Error make_resend_error(std::string reason) {
+  return {ErrorCode::tenant_locked, std::move(reason)};
+}
 
 Error make_expiry_error(const CommitRequest& request, Version version);
 

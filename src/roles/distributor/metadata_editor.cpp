@@ -17,12 +17,13 @@ MetadataEditor::MetadataEditor(RoleContext context)
       generation_(context.views.get()->get_generation().id) {}
 
 Task<Status> MetadataEditor::commit(Edit edit, ProposeDeltaRequest request) {
-  const bool has_outcome = request.delta.request_outcome.has_value();
+  const bool needs_verdict =
+      request.delta.request_outcome.has_value() || request.key_reads.has_value();
   const Mutex::Guard guard = co_await mutex_.lock();
   while (true) {
     const Metadata& metadata = context_.metadata.get_metadata();
     Result<Changes> changes = edit(metadata);
-    if (!changes.is_ok() || (changes->empty() && !has_outcome)) co_return changes.to_status();
+    if (!changes.is_ok() || (changes->empty() && !needs_verdict)) co_return changes.to_status();
 
     request.delta.base_version = metadata.get_version();
     request.delta.changes = *std::move(changes);
@@ -33,7 +34,7 @@ Task<Status> MetadataEditor::commit(Edit edit, ProposeDeltaRequest request) {
       co_return Status();
     }
     if (reply.has_error(ErrorCode::commit_expired) ||
-        (has_outcome && !reply.has_error(ErrorCode::stale_metadata))) {
+        (needs_verdict && !reply.has_error(ErrorCode::stale_metadata))) {
       co_return reply.get_error();
     }
     CIRRUS_PROBE("distributor retries a metadata delta");

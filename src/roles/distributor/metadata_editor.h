@@ -25,9 +25,9 @@ class MetadataEditor {
   // follower includes the changes.
   //
   // `request` supplies all fields but the delta's base version and changes. With an expiry, the
-  // commit may fail with commit_expired. With a request outcome, even a delta without changes is
-  // committed, and only stale_metadata is retried: after an unknown outcome, an error from another
-  // run of `edit` would hide that the delta may still apply.
+  // commit may fail with commit_expired. With a request outcome or key reads, even a delta without
+  // changes is committed, and only stale_metadata is retried: after an unknown outcome, an error
+  // from another run of `edit` would hide that the delta may still apply.
   Task<Status> commit(Edit edit, ProposeDeltaRequest request = {});
 
   // Returns a read version, once the follower has every delta acknowledged before the call.

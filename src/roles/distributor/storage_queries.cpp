@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "cluster/replica_read.h"
 #include "protocol/storage_messages.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::distributor {
 namespace {
 
-constexpr Duration kReadTimeout = 3s;
 constexpr Duration kMeasurementTimeout = 3s;
 constexpr Duration kSlowReplicaTimeout = 50ms;
 
@@ -60,10 +60,9 @@ Task<Result<bool>> check_range_is_empty(RoleContext context, KeyRange range, Ver
                   .is_internal = true},
       .range = {Bytes(get_relative_key(range.begin)), Bytes(get_relative_key(range.end))},
       .row_limit = 1};
-  ReplicaCalls calls(context, get_ready_replicas(context.metadata.get_metadata(), range.begin),
-                     request);
-  const auto reply = co_await calls.receive_reply(context.runtime.get_time() + kReadTimeout);
-  if (reply.has_value()) {
+  const Result<GetRangeReply> reply = co_await read_any_replica(
+      context.transport, get_ready_replicas(context.metadata.get_metadata(), range.begin), request);
+  if (reply.is_ok()) {
     const bool is_empty = reply->rows.empty();
     co_return is_empty;
   }

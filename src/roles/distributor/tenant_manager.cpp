@@ -131,14 +131,6 @@ Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsReques
   }
   Status status = Error{ErrorCode::stale_metadata, {}};
   while (status.has_error(ErrorCode::stale_metadata)) status = co_await apply_request(request);
-  if (status.has_error(ErrorCode::tenant_not_empty) && request.key_reads.has_value()) {
-    // The refusal is serializable only if the reads that led to the request are still true.
-    const auto change_nothing = [](const Metadata&) -> Result<Changes> { return Changes{}; };
-    const Status checked =
-        co_await commit_once(request, change_nothing, request.key_reads, /*is_applied=*/false);
-    // In a long queue every check expires, so retries after other errors would never end.
-    if (checked.has_error(ErrorCode::not_committed)) status = checked;
-  }
   if (!status.has_error(ErrorCode::commit_expired)) {
     for (const TenantId id : request.deleted_tenants) empty_tenants_.erase(id);
   }
@@ -146,15 +138,30 @@ Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsReques
   co_return make_reply(request.request_id, status);
 }
 
-// Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
-// after the lock's version.
-Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
-  const auto lock_tenants = [&](const Metadata& metadata) -> Result<Changes> {
+Task<Result<bool>> TenantManager::lock_tenants(const ChangeTenantsRequest& request) {
+  const auto plan_locks = [&](const Metadata& metadata) -> Result<Changes> {
     CIRRUS_RETURN_IF_ERROR(plan_changes(metadata, request));
     const int64_t count = editor_.get_foreign_delta_count();
     if (std::exchange(lock_foreign_delta_count_, count) != count) empty_tenants_.clear();
     return plan_tenant_locks(metadata, request.deleted_tenants, true);
   };
+  ProposeDeltaRequest proposal{.expiry_version = request.expiry_version,
+                               .key_reads = request.key_reads};
+  // A reservation of the reads must last until the request's final check of them.
+  if (proposal.key_reads.has_value()) proposal.key_reads->conflict_count = 0;
+  Status status = co_await editor_.commit(plan_locks, proposal);
+  const bool are_reads_current = status.is_ok();
+  if (status.has_error(ErrorCode::not_committed) && proposal.key_reads.has_value()) {
+    proposal.key_reads.reset();
+    status = co_await editor_.commit(plan_locks, proposal);
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return are_reads_current;
+}
+
+// Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
+// after the lock's version.
+Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
   const auto change_tenants = [&](const Metadata& metadata) -> Result<Changes> {
     if (!request.deleted_tenants.empty() &&
         lock_foreign_delta_count_ != editor_.get_foreign_delta_count()) {
@@ -164,10 +171,17 @@ Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
     return plan_changes(metadata, request);
   };
   if (!request.deleted_tenants.empty()) {
-    const ProposeDeltaRequest proposal{.expiry_version = request.expiry_version};
-    const Status locked = co_await editor_.commit(lock_tenants, proposal);
-    CIRRUS_CO_RETURN_IF_ERROR(locked);
+    const Result<bool> were_reads_current = co_await lock_tenants(request);
+    CIRRUS_CO_RETURN_IF_ERROR(were_reads_current);
     const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
+    if (emptiness.has_error(ErrorCode::tenant_not_empty) && request.key_reads.has_value()) {
+      // The refusal is serializable if the reads were current at any version since the lock. In a
+      // long queue this second check always expires, so the refusal must not depend on it alone.
+      const auto change_nothing = [](const Metadata&) -> Result<Changes> { return Changes{}; };
+      const Status read_status =
+          co_await commit_once(request, change_nothing, request.key_reads, /*is_applied=*/false);
+      if (!*were_reads_current) CIRRUS_CO_RETURN_IF_ERROR(read_status);
+    }
     CIRRUS_CO_RETURN_IF_ERROR(emptiness);
   }
   co_return co_await commit_once(request, change_tenants, request.key_reads);

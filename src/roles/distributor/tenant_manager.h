@@ -32,6 +32,8 @@ class TenantManager {
                            bool is_applied = true);
   Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
   Task<Status> apply_request(const ChangeTenantsRequest& request);
+  // Returns whether the key reads of `request` were current at the version of the lock.
+  Task<Result<bool>> lock_tenants(const ChangeTenantsRequest& request);
   Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
   // Ignores the tenants that are not in `empty_tenants_`.
   void set_unlock_deadline(const std::vector<TenantId>& tenants, Instant deadline);

@@ -15,6 +15,10 @@ class BatchResolver {
 
   ResolveReply resolve_batch(const ResolveRequest& request);
   LastWrites find_last_writes(const FirstReadList& reads);
+  bool are_reads_current(const ConflictRanges& transaction) {
+    return !conflicts_.is_too_old(transaction) &&
+           !conflicts_.find_conflict(transaction).has_value();
+  }
 
   Version get_version() const { return version_; }
   RetryScheduler& get_retries() { return retries_; }

@@ -30,6 +30,11 @@ class Resolver final : public Role {
   std::vector<Metric> get_metrics() const override { return batches_.get_metrics(); }
 
  private:
+  struct Waiter {
+    rpc::Responder<AwaitRetryReply> responder;
+    Bytes transaction;  // The encoded ConflictRanges, if the transaction may be resent.
+  };
+
   // The verdicts never wait for the retry scheduler, which would stall the version chain.
   Result<ResolveReply> handle_resolve(const ResolveRequest& request) {
     if (request.is_contended) runtime_.request_polling();
@@ -57,8 +62,11 @@ class Resolver final : public Role {
         version - std::clamp(transaction.read_version, version - read_window_, version);
     const std::optional<RetryScheduler::WaiterId> waiter = batches_.get_retries().add_waiter(
         transaction, Duration(1s) / kVersionsPerSecond * age, runtime_.get_time());
-    if (!waiter.has_value()) return responder.reply({version});
-    waiters_.emplace(*waiter, std::move(responder));
+    const bool can_resend =
+        transaction.conflict_count == 0 && batches_.are_reads_current(transaction);
+    if (!waiter.has_value()) return responder.reply({version, can_resend});
+    waiters_.emplace(*waiter,
+                     Waiter{std::move(responder), can_resend ? request.transaction : Bytes()});
     retries_changed_.notify_all();
   }
 
@@ -67,7 +75,10 @@ class Resolver final : public Role {
     while (true) {
       for (const RetryScheduler::WaiterId id : retries.release_waiters(runtime_.get_time())) {
         const auto waiter = waiters_.find(id);
-        waiter->second.reply({batches_.get_version()});
+        Reader reader(waiter->second.transaction);
+        const bool can_resend =
+            !reader.is_at_end() && batches_.are_reads_current(ConflictRanges::decode(reader));
+        waiter->second.responder.reply({batches_.get_version(), can_resend});
         waiters_.erase(waiter);
       }
       const std::optional<Instant> deadline = retries.get_next_deadline();
@@ -84,7 +95,7 @@ class Resolver final : public Role {
   rpc::ServiceId service_id_;
   Version read_window_;
   BatchResolver batches_;
-  HashMap<RetryScheduler::WaiterId, rpc::Responder<AwaitRetryReply>> waiters_;
+  HashMap<RetryScheduler::WaiterId, Waiter> waiters_;
   Condition retries_changed_;
   TaskGroup tasks_;
   rpc::Service service_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "protocol/proxy_messages.h"
 #include "protocol/resolver_messages.h"
 
 namespace cirrus::sequencer {
@@ -23,7 +24,7 @@ class CoveringRanges {
 };
 
 // The number of earlier conflicts from which a rejected transaction makes a request.
-inline constexpr uint32_t kMinConflictCount = 4;
+inline constexpr uint32_t kMinConflictCount = kMinReservingConflictCount - 1;
 
 // Asks that no other transaction writes `reads` during the next attempt.
 struct ReservationRequest {

@@ -95,9 +95,11 @@ class Sequencer final : public Role {
   // All transactions pass the resolvers in the same order, so they cannot wait for each other.
   Task<> await_retry(PendingRetry pending) {
     Version min_read_version = 0;
+    pending.can_resend = true;
     for (const RetryWait& wait : pending.retry.waits) {
       const Result<AwaitRetryReply> release = co_await context_.transport.call(
           layout_.roles.resolvers[wait.resolver_index].get_endpoint(), wait.request);
+      pending.can_resend &= release.is_ok() && release->can_resend;
       if (!release.is_ok()) break;
       min_read_version = std::max(min_read_version, release->version);
     }

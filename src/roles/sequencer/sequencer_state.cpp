@@ -213,8 +213,8 @@ void SequencerState::release_retry(const PendingRetry& pending, Version min_read
   }
   Version& watched_version = proxies_[pending.proxy_index].watched_version;
   watched_version = std::max(watched_version, min_read_version);
-  send_event(pending.proxy_index,
-             RetryRelease{pending.batch_version, pending.retry.batch_index, min_read_version});
+  send_event(pending.proxy_index, RetryRelease{pending.batch_version, pending.retry.batch_index,
+                                               min_read_version, pending.can_resend});
 }
 
 void SequencerState::send_event(std::optional<uint32_t> proxy_index, SessionEvent event) {

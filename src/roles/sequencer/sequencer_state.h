@@ -29,6 +29,7 @@ struct PendingRetry {
   Version batch_version = 0;
   Retry retry;
   std::optional<ProposalId> proposal;  // Set if the conflict is that of a delta's key reads.
+  bool can_resend = false;  // Whether all its resolvers have said so; see AwaitRetryReply.
 };
 
 struct SequencerFailure {

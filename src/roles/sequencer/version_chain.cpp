@@ -32,19 +32,15 @@ Version VersionChain::get_version_step(Instant now) const {
 }
 
 Version VersionChain::get_next_version(Instant now) const {
-  return std::min(granted_version_ + get_version_step(now), get_version_limit());
+  return std::min(granted_version_ + std::min(get_version_step(now), kMaxVersionStep),
+                  get_version_limit());
 }
 
 VersionGrant VersionChain::grant_version(uint32_t proxy_index, BatchKind kind, Instant now) {
   CIRRUS_ASSERT(can_grant());
-  const Version previous_version = granted_version_;
-  const Version step = get_version_step(now);
-  granted_time_ += step * kVersionDuration;
-  granted_version_ += step;
-  if (granted_version_ > get_version_limit()) {
-    CIRRUS_PROBE("versions in flight reach their limit");
-    granted_version_ = get_version_limit();
-  }
+  const Version previous_version = std::exchange(granted_version_, get_next_version(now));
+  granted_time_ += get_version_step(now) * kVersionDuration;
+  if (!can_grant()) CIRRUS_PROBE("versions in flight reach their limit");
   if (kind == BatchKind::delta) last_delta_version_ = granted_version_;
   open_batches_.push_back({granted_version_, proxy_index, kind});
   return {previous_version, granted_version_};

@@ -21,6 +21,11 @@ struct OpenBatch {
 // The granted and the committed versions of one generation.
 class VersionChain {
  public:
+  // Consecutive versions differ by at most this. Even an idle cluster commits more often, so a
+  // longer interval is an outage or a jump of the clock. Neither may age read versions or commit
+  // outcomes.
+  static constexpr Version kMaxVersionStep = kVersionsPerSecond / 2;
+
   VersionChain(const Generation& generation, Version max_versions_in_flight, Instant now);
 
   bool can_grant() const { return granted_version_ < get_version_limit(); }

@@ -20,7 +20,9 @@ class SalvageAdmission : public testing::Test {
   Status admit_commit(std::optional<Version> read_version) {
     CommitRequest request{.tenant = tenant.id, .read_version = read_version.value_or(0)};
     if (read_version.has_value()) request.read_ranges.push_back({"a", "b"});
-    return Admission(metadata, view, {}, growth_budget).admit_transaction(request, {});
+    QuotaTolerance quota_tolerance;
+    return Admission(metadata, view, {}, growth_budget, quota_tolerance)
+        .admit_transaction(request, {});
   }
 
   const TenantInfo tenant{make_tenant_id(kOutcomeBucketCount), "tenant"};

@@ -178,7 +178,8 @@ TEST_F(CommitPath, LowLogSpaceAcceptsOnlyClears) {
   expect_growth_refused(ErrorCode::disk_full);
 }
 
-TEST_F(CommitPath, TenantOverStorageQuotaAcceptsOnlyClears) {
+TEST_F(CommitPath, EmptyTenantOverStorageQuotaAcceptsOnlyClears) {
+  start_empty_storage();
   tenant.is_over_storage_quota = true;
   apply_delta({PutTenant{tenant}});
   expect_growth_refused(ErrorCode::storage_quota_exceeded);

@@ -11,7 +11,7 @@ TEST(HeldConflicts, DeferredBlindWriteDoesNotReportAProxyFailure) {
   std::vector<Answer> answers;
   HeldConflicts conflicts(1, answers);
   BatchDecision decision;
-  decision.conflicts.push_back({.id = 1, .batch_index = 0, .is_blind_write = true});
+  decision.conflicts.push_back({.id = 1, .batch_index = 0, .can_resend = true});
   conflicts.add_batch(10, decision);
   EXPECT_TRUE(answers.empty());
   conflicts.apply_release({.batch_version = 10, .batch_index = 0}, 10);

@@ -24,6 +24,7 @@ class LateVersion : public testing::Test, public Pipeline {
   }
 
   void exceed_storage_quota() {
+    start_empty_storage();
     TenantInfo changed = tenant;
     changed.is_over_storage_quota = true;
     apply_delta({PutTenant{changed}});
@@ -32,6 +33,13 @@ class LateVersion : public testing::Test, public Pipeline {
 
 TEST_F(LateVersion, AdmissionUsesTheMetadataOfTheVersion) {
   tenant.is_locked = true;
+  EXPECT_TRUE(commit_behind_delta(make_commit({}, {"key"}), {1, {PutTenant{tenant}}})
+                  .has_error(ErrorCode::tenant_locked));
+  EXPECT_TRUE(read_mutations(kFirstTeam, tenant.id).empty());
+}
+
+TEST_F(LateVersion, CommitIsResentIfItsTenantExceedsTheQuotaBeforeTheGrant) {
+  tenant.is_over_storage_quota = true;
   EXPECT_TRUE(commit_behind_delta(make_commit({}, {"key"}), {1, {PutTenant{tenant}}})
                   .has_error(ErrorCode::tenant_locked));
   EXPECT_TRUE(read_mutations(kFirstTeam, tenant.id).empty());
@@ -62,8 +70,8 @@ TEST_F(LateVersion, RefusedGrowthAbortsNoClear) {
 }
 
 TEST_F(LateVersion, CommitThatNoResolverHasSeenDoesNotApply) {
-  exceed_storage_quota();
-  EXPECT_TRUE(commit_behind_delta(make_commit({}, {"key"}), {2, {PutTenant{tenant}}})
+  apply_delta({PutTeam{{.id = kFirstTeam, .is_full = true}}});
+  EXPECT_TRUE(commit_behind_delta(make_commit({}, {"key"}), {2, {PutTeam{{.id = kFirstTeam}}}})
                   .has_error(ErrorCode::unavailable));
   EXPECT_TRUE(read_mutations(kFirstTeam, tenant.id).empty());
 }

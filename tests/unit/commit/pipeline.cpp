@@ -1,11 +1,13 @@
 #include "unit/commit/pipeline.h"
 
+#include "protocol/storage_messages.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/log/log_options.h"
 #include "roles/rate_limiter/rate_limiter.h"
 #include "roles/read_version_proxy/read_version_proxy.h"
 #include "roles/resolver/resolver.h"
 #include "roles/sequencer/sequencer.h"
+#include "rpc/service.h"
 
 namespace cirrus {
 
@@ -17,8 +19,27 @@ Task<Status> start_log(PipelineHost& host, LogOptions options, RecruitLogRequest
   co_return co_await host.logs->recruit_log(std::move(request));
 }
 
+NodeInfo make_team_node(TeamId id) { return {id, {"storage", 4500}, "zone"}; }
+
+// Serves the reads with which a commit proxy measures growth.
+class EmptyStorage {
+ public:
+  explicit EmptyStorage(PipelineHost& host)
+      : service_(host.transport,
+                 make_team_node(Pipeline::kFirstTeam).get_storage_endpoint().service) {
+    service_.add_handler(this, &EmptyStorage::handle_get_range);
+  }
+
+ private:
+  Result<GetRangeReply> handle_get_range(const GetRangeRequest& /*request*/) {
+    return GetRangeReply{};
+  }
+
+  rpc::Service service_;
+};
+
 Team make_team(TeamId id) {
-  return {.id = id, .members = {{.node = {id, {"storage", 4500}, "zone"}, .is_ready = true}}};
+  return {.id = id, .members = {{.node = make_team_node(id), .is_ready = true}}};
 }
 
 }  // namespace
@@ -40,6 +61,11 @@ Pipeline::Pipeline(const RoleOptions& options, const VersionLimits& limits,
                AssignShard{{{}, Bytes(kAbsoluteKeyEnd)}, {kFirstTeam}}, PutTenant{tenant},
                PutTenant{other_tenant}});
   world.run_for(50ms);
+}
+
+void Pipeline::start_empty_storage() {
+  PipelineHost& storage = *add_host("storage");
+  storage.process.emplace<EmptyStorage>(storage);
 }
 
 PipelineHost* Pipeline::add_host(const std::string& name) {

@@ -83,6 +83,9 @@ class Pipeline {
     return call(*commit_proxies[proxy_index], std::move(request));
   }
 
+  // Lets the teams' member answer range reads, without rows.
+  void start_empty_storage();
+
   // Both return what is committed so far.
   std::vector<StreamEntry> read_stream(StreamId stream);
   std::vector<LoggedMutation> read_mutations(TeamId team, std::optional<TenantId> tenant);

@@ -37,6 +37,13 @@ TEST(VersionChain, StaysWithinTheVersionsInFlight) {
   EXPECT_EQ(chain.grant_version(0, BatchKind::empty, Instant(1s + 7us)).version, 6007);
 }
 
+TEST(VersionChain, ClockJumpAdvancesVersionsByOneBoundedStep) {
+  VersionChain chain(kGeneration, 5 * kVersionsPerSecond, {});
+  const Version version = kGeneration.start_version + VersionChain::kMaxVersionStep;
+  EXPECT_EQ(chain.grant_version(0, BatchKind::empty, Instant(1h)).version, version);
+  EXPECT_EQ(chain.grant_version(0, BatchKind::empty, Instant(1h + 7us)).version, version + 7);
+}
+
 ResolverLoadReply make_load(double rate, const std::vector<TenantId>& tenants) {
   ResolverLoadReply load{rate};
   for (const TenantId tenant : tenants) {

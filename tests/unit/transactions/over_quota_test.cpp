@@ -1,0 +1,104 @@
+// A tenant over its storage quota commits what does not grow it.
+
+#include "unit/transactions/transaction_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class OverQuota : public TransactionFixture {
+ protected:
+  static constexpr int kItemCount = 100;
+  static constexpr size_t kItemBytes = 20'000;
+
+  OverQuota() : TransactionFixture({.configuration = {.commit_proxy_count = 1}}) {
+    for (int index = 0; index < kItemCount; ++index) transaction_.set(make_item_key(index), item_);
+    EXPECT_EQ(commit_writes(), "ok");
+    EXPECT_EQ(run_to_outcome(database_.set_tenant_quota("default", {.storage_bytes = 100'000})),
+              "ok");
+    world_.run_for(30s);
+  }
+
+  void TearDown() override {
+    EXPECT_EQ(get_outcome_name(cluster_.set_value("new", "1")), "storage_quota_exceeded");
+  }
+
+  static Bytes make_item_key(int index) { return fmt::format("ready/{:03}", index); }
+
+  std::string commit_writes() {
+    std::string outcome = run_to_outcome(transaction_.commit());
+    transaction_.reset();
+    return outcome;
+  }
+
+  const Bytes item_ = Bytes(kItemBytes, 'v');
+};
+
+TEST_F(OverQuota, ConsumerLeasesAndRemovesItems) {
+  ASSERT_EQ(run_to_outcome(transaction_.get(make_item_key(0))), "ok");
+  transaction_.clear(make_item_key(0));
+  transaction_.set("leased/000", "worker" + item_);
+  EXPECT_EQ(commit_writes(), "ok");
+
+  transaction_.apply_atomic(MutationType::compare_and_clear, "leased/000", "worker" + item_);
+  transaction_.apply_atomic(MutationType::add, "finished", "\x01");
+  EXPECT_EQ(commit_writes(), "ok");
+
+  transaction_.set(make_item_key(1), "");
+  EXPECT_EQ(commit_writes(), "ok");
+
+  transaction_.clear_range(make_item_key(10), make_item_key(60));
+  for (int index = 0; index < 50; ++index) transaction_.set(fmt::format("done/{}", index), item_);
+  EXPECT_EQ(commit_writes(), "ok");
+  EXPECT_EQ(*cluster_.get_value("done/49"), item_);
+}
+
+TEST_F(OverQuota, OverwritesOfEqualSizeAreUnlimited) {
+  for (int index = 0; index < 50; ++index) {
+    transaction_.set(make_item_key(0), item_);
+    ASSERT_EQ(commit_writes(), "ok");
+  }
+}
+
+TEST_F(OverQuota, OnlyRowsThatAreRemovedCountAndEachCountsOnce) {
+  transaction_.clear_range("absent", "absent0");
+  transaction_.apply_atomic(MutationType::compare_and_clear, make_item_key(0), "another value");
+  transaction_.set("new", "1");
+  EXPECT_EQ(commit_writes(), "storage_quota_exceeded");
+
+  for (int index = 0; index < 10; ++index) {
+    transaction_.clear(make_item_key(0));
+    transaction_.clear_range(make_item_key(0), make_item_key(1));
+    transaction_.set(fmt::format("copy/{}", index), item_);
+  }
+  EXPECT_EQ(commit_writes(), "storage_quota_exceeded");
+}
+
+TEST_F(OverQuota, ConcurrentCommitsCannotCountTheSameRow) {
+  std::deque<Transaction> transactions;
+  std::vector<Future<Status>> commits;
+  for (int index = 0; index < 20; ++index) {
+    Transaction& transaction = transactions.emplace_back(database_);
+    transaction.clear(make_item_key(0));
+    transaction.set(fmt::format("copy/{}", index), item_);
+    commits.push_back(start_task(transaction.commit()));
+  }
+  std::map<std::string, int> outcome_counts;
+  for (const Future<Status>& commit : commits) ++outcome_counts[wait_for_outcome(commit)];
+  EXPECT_EQ(outcome_counts,
+            (std::map<std::string, int>{{"ok", 1}, {"storage_quota_exceeded", 19}}));
+}
+
+TEST_F(OverQuota, GrowthOfStoredRowsEndsAtTheTolerance) {
+  size_t added_bytes = 0;
+  for (int index = 0; index < kItemCount; ++index) {
+    transaction_.apply_atomic(MutationType::append_if_fits, make_item_key(index),
+                              Bytes(kKibibyte, 'a'));
+    if (commit_writes() == "ok") added_bytes += kKibibyte;
+  }
+  EXPECT_EQ(added_bytes, 64 * kKibibyte);
+  transaction_.set(make_item_key(0), item_);
+  EXPECT_EQ(commit_writes(), "ok");
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
