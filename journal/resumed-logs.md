@@ -1,0 +1,27 @@
+# A resumed log loses no commit
+
+**Problem.** A log whose machine resumes from a memory snapshot says that it never restarted. A recovery took the lowest version of such logs, and
+checked it only against storage nodes and metadata followers, whose knowledge trails the commits. In the known issue's test, the proxy that had
+acknowledged the lost commit was still running.
+
+| Option | Result |
+|---|---|
+| The proxy's version in each heartbeat | Not enough: a heartbeat is up to 100 ms old, and the recruitment ends the proxy before the recovery is final. |
+| A record that outlives the roles (`CommitWitness`), read after the fence (`WitnessPoll`) | Chosen. The query overlaps the recruitment, and is awaited only if a group has one continuous log. |
+| Keep the minimum of the continuous logs | Rejected by reasoning: the other logs hold the last commit without knowing that it is committed, so a resumed log and a crashed proxy lose it. |
+| The maximum of a group | Chosen. One log may then be the only source of the tail, so a source that fails counts as absent (`TailSourceFailures`). |
+| Detect the resumption by clocks | Not built: a hypervisor may restore them too. |
+
+**Who has kept running.** Having a view was the old test, but a surviving controller sends its last view to restarted nodes. The view now says whether
+its generation had ended. Likewise a new machine counted as a restarted zone once it had recorded a generation; the generation at its start counts now.
+
+**After `force-coordinators`** a sole log still decides, as an unproven recovery. The first version waited there too, which broke the released
+procedure for two lost machines of three, and 19 tests. The operator has accepted a loss, and a log that returns with later records keeps them.
+
+**The fault.** The simulator cannot copy a process. `MemorySnapshot` restores the disk, and clears `has_restarted` in the fence replies. It is a
+script, because unrelated faults could remove every witness, after which a loss is permitted. 150 seeds of `resumed_log` and 300 ordinary ones passed.
+
+**Changed tests.** `RecoveryVersion.EndsAtTheLowestContinuousReplica` and `WithoutAWitnessTheNewerLogsAreQuarantined` asserted the old rules.
+`EvidenceDuringTheRecruitmentEndsTheAttempt` and three tests of `RestoreWithRunningLog` needed a sole log to decide without a witness.
+
+**Not measured:** the duration of recoveries before and after. The seeds' limit of 5 s holds.
