@@ -16,5 +16,9 @@ if(NOT CIRRUS_SANITIZERS)
   target_link_libraries(cirrus_allocator INTERFACE mimalloc)
 endif()
 
+add_library(cirrus_time_format INTERFACE)
+target_link_libraries(cirrus_time_format INTERFACE -l:libabsl_time.a -l:libabsl_time_zone.a
+                      -l:libabsl_strings.a -l:libabsl_int128.a -l:libabsl_throw_delegate.a)
+
 add_library(cirrus_line_editor INTERFACE)
 target_link_libraries(cirrus_line_editor INTERFACE -l:libedit.a -l:libtinfo.a -l:libbsd.a -l:libmd.a)

@@ -3,15 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "cli/connection.h"
-#include "client/database.h"
-#include "runtime/combinators.h"
+#include "cli/database_session.h"
 
 namespace cirrus::cli {
 namespace {
-
-constexpr Duration kConnectTimeout = 10s;
-constexpr Duration kOperationTimeout = 60s;
 
 struct QuotaField {
   const char* name;
@@ -154,20 +149,6 @@ void add_quota_options(CLI::App& command, TenantOptions& options) {
   }
 }
 
-Task<Status> run_action(ClusterSession& session, const TenantOptions& options,
-                        TenantAction action) {
-  Database database(session.runtime, session.settings.cluster_file,
-                    {.transport = session.settings.transport});
-  const Status connected = co_await database.wait_until_connected(kConnectTimeout);
-  CIRRUS_CO_RETURN_IF_ERROR(connected);
-  const std::optional<Status> status =
-      co_await run_with_timeout(action(database, options), kOperationTimeout);
-  co_return status.value_or(
-      make_error(ErrorCode::timed_out,
-                 "no answer within {} s, and a change may still apply; check `cirruskv status`",
-                 to_seconds(kOperationTimeout)));
-}
-
 }  // namespace
 
 void add_tenant_command(CommandSet& commands) {
@@ -176,7 +157,9 @@ void add_tenant_command(CommandSet& commands) {
   const auto add = [&](const char* name, const char* description, TenantAction action) -> auto& {
     CLI::App& command = group.add(name, description, [options, action] {
       return run_with_cluster(options->connection, [&](ClusterSession& session) {
-        return run_action(session, *options, action);
+        return run_with_database(session, [&](Database& database) {
+          return run_with_command_timeout(action(database, *options));
+        });
       });
     });
     add_connection_options(command, options->connection);

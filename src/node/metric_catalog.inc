@@ -98,4 +98,8 @@ CIRRUS_METRIC(distributor_moving_shards, "Shard moves in progress")
 CIRRUS_METRIC(distributor_shard_moves_total, "Completed shard moves")
 
 CIRRUS_METRIC(rate_limiter_limited_team_count, "Storage teams whose writes are limited because they lag")
+
+CIRRUS_METRIC(backup_lag_seconds, "Age of the latest restorable moment; absent until there is one")
+CIRRUS_METRIC(backup_window_open, "1 while new commits become restorable, 0 until a snapshot pass completes")
+CIRRUS_METRIC(backup_snapshot_bytes, "Bytes that the running snapshot pass has copied")
 // clang-format on

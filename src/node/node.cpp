@@ -18,6 +18,7 @@
 #include "node/speed_monitor.h"
 #include "protocol/history_fork.h"
 #include "protocol/salvage_messages.h"
+#include "roles/backup/backup.h"
 #include "roles/coordinator/coordinator.h"
 #include "roles/log/log.h"
 #include "roles/storage/storage.h"
@@ -159,6 +160,7 @@ class Node {
     CIRRUS_CO_RETURN_IF_ERROR(confirmed);
     service_.add_handler(this, &Node::handle_recruit_role);
     service_.add_handler(this, &Node::handle_recruit_log);
+    backup_host_ = start_backup_host(context_, *options_.roles.backup);
     speed_.emplace(context_, options_.capabilities);
     controller_host_.emplace(context_, options_, elector_, links_);
     relay_.emplace(
@@ -246,6 +248,9 @@ class Node {
     }
     if (log_host_ != nullptr) std::ranges::copy(log_host_->get_roles(), std::back_inserter(roles));
     if (storage_ != nullptr) roles.push_back(storage_.get());
+    if (backup_host_ != nullptr && backup_host_->find_manager() != nullptr) {
+      roles.push_back(backup_host_->find_manager());
+    }
     return roles;
   }
 
@@ -332,6 +337,7 @@ class Node {
   std::unique_ptr<LogHost> log_host_;
   std::unique_ptr<StorageRole> storage_;
   RoleHost role_host_;
+  std::unique_ptr<BackupHost> backup_host_;
   std::optional<ControllerHost> controller_host_;
   std::optional<ControllerSession> session_;
   std::optional<PeerRelay> relay_;

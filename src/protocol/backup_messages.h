@@ -101,6 +101,12 @@ struct RenewRestoreRequest {
   CIRRUS_FIELDS((1, restore));
 };
 
+inline Error make_expired_lease_error() {
+  return make_error(ErrorCode::tenant_not_found,
+                    "the cluster has discarded the restore after {} s without contact; repeat it",
+                    to_seconds(RenewRestoreRequest::kLeaseDuration));
+}
+
 // Gives the staging tenants their names and quotas, all or none. Fails with tenant_already_exists,
 // or with tenant_not_found after an expiry of the lease.
 struct PublishRestoreRequest {

@@ -80,6 +80,10 @@ struct ControllerOptions {
   Duration coordinator_replacement_timeout = 10s;
   Duration coordinator_removal_timeout = 30s;  // If no replacement exists.
   uint32_t max_listed_shard_count = 1000;
+
+  // The limits of BackupHold.
+  uint64_t max_backup_hold_bytes = 8 * kGibibyte;
+  Duration backup_generation_hold_timeout = 60s;
 };
 
 // Recovers the cluster and publishes views. The node runs it while it holds the election.

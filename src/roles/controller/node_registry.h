@@ -67,6 +67,8 @@ class NodeRegistry {
  public:
   explicit NodeRegistry(const ControllerOptions& options) : options_(options) {}
 
+  const ControllerOptions& get_options() const { return options_; }
+
   // The time for which the controller has been able to observe. A gap of more than two ticks
   // counts as two, so the controller's own pause does not look like the silence of every node.
   Duration get_clock() const { return clock_; }

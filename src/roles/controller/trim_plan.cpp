@@ -27,7 +27,7 @@ Version compute_team_trim_version(const Team& team, const NodeRegistry& registry
 }  // namespace
 
 TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry)
-    : metadata_position_(committed.position) {
+    : metadata_position_(committed.position), backup_hold_(committed.metadata, registry) {
   streams_.push_back({kMetadataDeltaStream, committed.snapshot_version - 1});
   streams_.push_back({kMetadataSnapshotStream, committed.snapshot_version - 1});
   for (const auto& [id, team] : committed.metadata.get_teams()) {
@@ -36,7 +36,13 @@ TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& regist
 }
 
 std::vector<Version> TrimPlan::get_trim_versions(const Generation& generation) const {
-  std::vector<Version> versions(generation.log_groups.size(), metadata_position_);
+  return compute_trim_versions(generation, backup_hold_.get_trim_limit());
+}
+
+std::vector<Version> TrimPlan::compute_trim_versions(const Generation& generation,
+                                                     Version max_version) const {
+  std::vector<Version> versions(generation.log_groups.size(),
+                                std::min(metadata_position_, max_version));
   for (const StreamTrim& trim : streams_) {
     Version& version = versions[generation.get_group_index(trim.stream)];
     version = std::min(version, trim.version);
@@ -46,7 +52,8 @@ std::vector<Version> TrimPlan::get_trim_versions(const Generation& generation) c
 
 void TrimPlan::retire_generations(ClusterState& state) const {
   std::vector<Generation>& generations = state.generations;
-  const Version trim_version = std::ranges::min(get_trim_versions(generations.back()));
+  const Version trim_version = std::ranges::min(compute_trim_versions(
+      generations.back(), backup_hold_.get_retirement_limit(generations, metadata_position_)));
   auto oldest_needed = generations.begin();
   while (oldest_needed + 1 != generations.end() &&
          (oldest_needed + 1)->begin_version <= trim_version) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/metadata.h"
+#include "roles/controller/backup_hold.h"
 #include "roles/controller/node_registry.h"
 
 namespace cirrus::controller {
@@ -31,10 +32,14 @@ class TrimPlan {
     Version version = 0;
   };
 
+  std::vector<Version> compute_trim_versions(const Generation& generation,
+                                             Version max_version) const;
+
   // Above this version a team may be created, with its stream in any group, or a released member
   // may be retained again.
   Version metadata_position_;
   std::vector<StreamTrim> streams_;
+  BackupHold backup_hold_;
 };
 
 }  // namespace cirrus::controller

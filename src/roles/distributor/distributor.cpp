@@ -1,5 +1,6 @@
 #include "roles/distributor/distributor.h"
 
+#include "roles/distributor/backup_service.h"
 #include "roles/distributor/disaster_recovery/salvager.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/retention_planner.h"
@@ -33,11 +34,13 @@ class Distributor final : public Role {
         salvager_(context, editor_, census_, options.salvage_timeout),
         tenant_manager_(context, editor_, options.measurement_interval),
         size_monitor_(context, editor_, census_, options.measurement_interval),
+        backup_service_(context, editor_),
         service_(context.transport, service),
         tasks_(context.runtime.get_scheduler()) {
     salvager_.add_handlers(service_);
     tenant_manager_.add_handlers(service_);
     size_monitor_.add_handlers(service_);
+    backup_service_.add_handlers(service_);
     tasks_.spawn(plan_periodically());
     tasks_.spawn(measure_periodically());
   }
@@ -45,7 +48,7 @@ class Distributor final : public Role {
   RoleHealth get_health() const override { return {RoleKind::distributor, service_id_}; }
 
   std::vector<Metric> get_metrics() const override {
-    return {{"tenants", static_cast<double>(get_metadata().get_tenant_names().size())},
+    return {{"tenants", static_cast<double>(get_metadata().count_visible_tenants())},
             {"teams", static_cast<double>(get_metadata().get_teams().size())},
             {"shards", static_cast<double>(get_metadata().get_shards().size())},
             {"moving_shards", static_cast<double>(mover_.get_running_move_count())},
@@ -151,6 +154,7 @@ class Distributor final : public Role {
   Salvager salvager_;
   TenantManager tenant_manager_;
   TenantSizeMonitor size_monitor_;
+  BackupService backup_service_;
   rpc::Service service_;
   TaskGroup tasks_;
 };

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "protocol/staging_tenant.h"
+
 namespace cirrus::distributor {
 namespace {
 
@@ -39,11 +41,11 @@ Result<ListTenantsReply> list_tenants(const Metadata& metadata, const ListTenant
   for (auto name = names.lower_bound(request.names.begin);
        name != names.end() && name->first < request.names.end; ++name) {
     if (reply.tenants.size() > limit) break;
-    if (previous_ids.contains(name->first)) continue;
+    if (previous_ids.contains(name->first) || is_staging_name(name->first)) continue;
     reply.tenants.push_back(*metadata.find_tenant(name->second));
   }
   for (const auto& [name, id] : previous_ids) {
-    if (id.has_value()) reply.tenants.push_back({*id, name});
+    if (id.has_value() && !is_staging_name(name)) reply.tenants.push_back({*id, name});
   }
   std::ranges::sort(reply.tenants, {}, &TenantInfo::name);
   reply.has_more = reply.tenants.size() > limit;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/keep_largest.h"
+#include "protocol/staging_tenant.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -83,7 +84,7 @@ Task<TenantSizesReply> TenantSizeMonitor::describe_sizes(std::set<TenantId> tena
   TenantSizesReply reply;
   for (const auto& [id, byte_counts] : measurements) {
     const TenantInfo* tenant = get_metadata().find_tenant(id);
-    if (tenant == nullptr) continue;
+    if (tenant == nullptr || is_staging_name(tenant->name)) continue;
     reply.tenants.push_back(
         {id, tenant->name, sum_bytes(byte_counts), tenant->quota.storage_bytes});
   }

@@ -107,6 +107,7 @@ ClusterOptions draw_cluster_options(Random& random) {
                  *roles.distributor, options.database, *roles.session);
   options.world.disk.compaction_bytes_per_second =
       draw_one_of<int64_t>(random, {4 * kKibibyte, 256 * kKibibyte, 48 * kMebibyte});
+  randomize_some(random, 0.9, *roles.backup);
   return options;
 }
 

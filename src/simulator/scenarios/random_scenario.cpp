@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "simulator/checks/availability_prober.h"
+#include "simulator/checks/backup_checker.h"
 #include "simulator/checks/commit_prober.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/checks/identity_invariants.h"
@@ -42,6 +43,7 @@ struct RunPlan {
   bool is_script_early = false;
   bool has_partial_fault = false;
   bool has_permanent_failures = false;
+  bool has_backup = false;
 };
 
 std::optional<FaultScript> draw_script(Random& random, const RunRequest& request) {
@@ -76,6 +78,7 @@ RunPlan draw_plan(const RunRequest& request) {
   if (plan.workload_names.empty()) plan.workload_names.emplace_back(kModelWorkload);
   if (!request.workload_names.empty()) plan.workload_names = request.workload_names;
   plan.has_partial_fault = random.draw_boolean(0.4) && request.fault_level == FaultLevel::all;
+  plan.has_backup = random.draw_boolean(0.5) && request.workload_names.empty();
   return plan;
 }
 
@@ -105,6 +108,7 @@ class RandomRun {
         prober_(cluster_, violations_),
         workloads_(cluster_, plan_.workload_names, plan_.client_count),
         injector_(cluster_, workloads_.get_clients(), plan_.faults) {
+    if (plan_.has_backup) backup_checker_ = std::make_unique<BackupChecker>(cluster_, violations_);
     world_.log("run_planned", describe_plan(plan_));
     world_.get_trace().add_observer([this](const TraceEvent& event) { check_exit(event); });
     // No fault removes a manifest or restores a single file, so a marker explains every engine.
@@ -119,7 +123,7 @@ class RandomRun {
     for (const auto phase :
          {&RandomRun::run_early_script, &RandomRun::inject_faults, &RandomRun::wait_for_recovery,
           &RandomRun::run_late_script, &RandomRun::fail_partially, &RandomRun::fail_permanently,
-          &RandomRun::finish_workloads}) {
+          &RandomRun::finish_backup, &RandomRun::finish_workloads}) {
       if (!has_failed()) (this->*phase)();
     }
     check_turn_work();
@@ -250,6 +254,16 @@ class RandomRun {
     wait_for_repair("a permanent failure", true);
   }
 
+  void finish_backup() {
+    if (backup_checker_ == nullptr) return;
+    backup_checker_->request_stop();
+    if (!wait_until([&] { return backup_checker_->is_finished(); })) {
+      violations_.add("liveness: the backup checks do not finish: {}; {}",
+                      backup_checker_->describe_progress(), describe_shortfall());
+    }
+    measurements_["restore_count"] = static_cast<double>(backup_checker_->get_restore_count());
+  }
+
   void finish_workloads() {
     workloads_.request_stop();
     if (!wait_until([&] { return workloads_.is_finished(); })) {
@@ -277,6 +291,7 @@ class RandomRun {
   CommitProber prober_;
   WorkloadDriver workloads_;
   FaultInjector injector_;
+  std::unique_ptr<BackupChecker> backup_checker_;
 };
 
 }  // namespace

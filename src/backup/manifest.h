@@ -1,0 +1,150 @@
+#pragma once
+
+// A backup is a chain of manifests with consecutive sequence numbers. Each lists the objects that
+// it adds, and holds the whole state from which the next one follows.
+//
+// Invariant: a manifest is created after all of its objects are durable, and only if its name is
+// free. Of several writers, one therefore wins each sequence number, and the chain never forks.
+
+#include <optional>
+#include <vector>
+
+#include "backup/block_formats.h"
+#include "backup/data_object.h"
+#include "protocol/backup_messages.h"
+#include "protocol/incarnation.h"
+
+namespace cirrus::backup {
+
+using SequenceNumber = uint64_t;
+
+// No page of manifest N is older than the end version of manifest N - kMaxPageDelay.
+inline constexpr SequenceNumber kMaxPageDelay = 64;
+
+// Identifies the history that a committed version belongs to.
+struct HistoryMark {
+  IncarnationId incarnation = 0;
+  // Of the newest generation that the reader of the version knew.
+  Version generation_start_version = 0;
+  CIRRUS_FIELDS((1, incarnation), (2, generation_start_version));
+};
+
+// `version` was a read version shortly before `time`, so it includes no commit after `time`.
+struct TimeSample {
+  UnixTime time{};
+  Version version = 0;
+  CIRRUS_FIELDS((1, time), (2, version));
+};
+
+// Exactly one of the optional fields is set.
+struct CatalogChange {
+  Version version = 0;
+  std::optional<CatalogTenant> tenant;
+  std::optional<TenantId> removed_tenant;
+  std::optional<TenantQuota> default_quota;
+  CIRRUS_FIELDS((1, version), (2, tenant), (3, removed_tenant), (4, default_quota));
+};
+
+struct PageObject {
+  DataObject object;
+  KeyRange range;  // Of absolute keys.
+  Version newest_version = 0;
+  CIRRUS_FIELDS((1, object), (2, range), (3, newest_version));
+};
+
+// A snapshot pass copies every key once, in pages that each have their own version.
+struct RunningPass {
+  SequenceNumber first_sequence = 0;       // That manifest has the catalog, and no pages.
+  std::vector<KeyRange> remaining_ranges;  // One for each task; a finished one is empty.
+  Version newest_version = 0;              // Of the catalog and the pages.
+  uint64_t byte_count = 0;
+  CIRRUS_FIELDS((1, first_sequence), (2, remaining_ranges), (3, newest_version), (4, byte_count));
+};
+
+// The manifests from `first_sequence` on can restore `end.version` and every later version.
+struct CompletedPass {
+  SequenceNumber first_sequence = 0;
+  SequenceNumber last_sequence = 0;
+  TimeSample end;  // Of manifest `last_sequence`; no page is newer.
+  uint64_t byte_count = 0;
+  CIRRUS_FIELDS((1, first_sequence), (2, last_sequence), (3, end), (4, byte_count));
+};
+
+// The versions from the end of `first_pass` through the end of manifest `last_sequence`.
+struct Window {
+  CompletedPass first_pass;
+  SequenceNumber last_sequence = 0;
+  Version latest_version = 0;
+  UnixTime latest_time{};
+  CIRRUS_FIELDS((1, first_pass), (2, last_sequence), (3, latest_version), (4, latest_time));
+
+  RestorableWindow get_bounds() const {
+    return {first_pass.end.version, latest_version, first_pass.end.time, latest_time};
+  }
+};
+
+struct MovingRange {
+  KeyRange range;
+  TeamId destination = kNoTeam;
+  CIRRUS_FIELDS((1, range), (2, destination));
+};
+
+// The streams at one version, and the ranges that are in two of them.
+struct StreamLayout {
+  std::vector<TeamId> teams;
+  std::vector<MovingRange> moving_ranges;
+  CIRRUS_FIELDS((1, teams), (2, moving_ranges));
+};
+
+// What each manifest passes on to the next.
+struct ChainState {
+  std::vector<Window> windows;  // Oldest first.
+  // The newest complete pass since the last gap. While it is set, the last window grows.
+  std::optional<CompletedPass> completed_pass;
+  std::optional<RunningPass> running_pass;
+  uint64_t bytes_since_pass = 0;       // Of mutations and manifests, since a pass last began.
+  SequenceNumber oldest_sequence = 0;  // Retention has deleted all earlier manifests.
+  CIRRUS_FIELDS((1, windows), (2, completed_pass), (3, running_pass), (4, bytes_since_pass),
+                (5, oldest_sequence));
+};
+
+// It has every committed mutation and change of tenants in (begin_version, end_version], once. The
+// first manifest after a gap has no versions.
+//
+// A tenant's blocks of mutations apply in the order of their first versions, and then in the order
+// of the objects and their indexes.
+struct Manifest {
+  SequenceNumber sequence = 0;
+  uint64_t store_id = 0;
+  HistoryMark history;  // Of `end_version`.
+  Version begin_version = 0;
+  Version end_version = 0;
+  // In order, and never empty. The first repeats the last of the previous manifest.
+  std::vector<TimeSample> time_samples;
+  std::vector<DataObject> mutation_objects;
+  std::vector<PageObject> page_objects;
+  std::vector<CatalogChange> catalog_changes;
+  std::optional<DataObject> catalog;  // At or after `end_version`.
+  StreamLayout layout;                // At `end_version`.
+  ChainState state;
+  CIRRUS_FIELDS((1, sequence), (2, store_id), (3, history), (4, begin_version), (5, end_version),
+                (6, time_samples), (7, mutation_objects), (8, page_objects), (9, catalog_changes),
+                (10, catalog), (11, layout), (12, state));
+
+  UnixTime get_end_time() const { return time_samples.back().time; }
+};
+
+// Fails if the two are from different chains, as after a merge of two copies of a directory.
+inline Status check_succession(const Manifest& previous, const Manifest& manifest) {
+  if (previous.end_version == manifest.begin_version &&
+      previous.history.incarnation == manifest.history.incarnation) {
+    return {};
+  }
+  return make_error(ErrorCode::data_corrupt,
+                    "manifest {}, which begins after version {}, does not continue manifest {}, "
+                    "which ends at version {}",
+                    manifest.sequence, manifest.begin_version, previous.sequence,
+                    previous.end_version);
+}
+
+}  // namespace cirrus::backup

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+
+#include "backup/repository.h"
+
+namespace cirrus::backup {
+
+// At most one field is set. With none, it is the latest restorable version.
+struct RestorePoint {
+  std::optional<Version> version;
+  std::optional<UnixTime> time;
+};
+
+// The tenants at one version, without staging tenants.
+struct TenantCatalog {
+  std::map<Bytes, CatalogTenant> tenants;  // By name.
+  // The last deletion of each name since the snapshot pass began.
+  std::map<Bytes, Version> deletion_versions;
+  TenantQuota default_quota;
+};
+
+// The data at `version` consists of the pages of `pass` and the later mutations, all of which are
+// in the manifests from pass.first_sequence through `last_sequence`.
+//
+// Invariant: pass.end.version <= version, so no page is newer than `version`.
+struct RestorePlan {
+  Version version = 0;
+  CompletedPass pass;
+  SequenceNumber last_sequence = 0;
+};
+
+// Fails with not_restorable, and then lists the windows. If windows of several incarnations contain
+// the point, it uses the newest.
+Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoint point);
+
+Task<Result<TenantCatalog>> read_catalog(const Repository& repository, RestorePlan plan);
+
+std::string describe_window(const RestorableWindow& window);
+
+}  // namespace cirrus::backup

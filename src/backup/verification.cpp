@@ -1,0 +1,128 @@
+#include "backup/verification.h"
+
+#include "backup/manifest_scanner.h"
+
+namespace cirrus::backup {
+namespace {
+
+Task<Status> verify_object(ObjectStore& store, const DataObject& object) {
+  for (const BlockEntry& entry : object.partitions) {
+    const Result<IndexPartition> partition = co_await read_partition(store, object.name, entry);
+    CIRRUS_CO_RETURN_IF_ERROR(partition);
+    std::vector<Task<Result<Bytes>>> reads;
+    for (const BlockEntry& block : partition->blocks) {
+      reads.push_back(read_block(store, object.name, block));
+    }
+    const std::vector<Result<Bytes>> contents = co_await run_all(std::move(reads));
+    for (const Result<Bytes>& content : contents) CIRRUS_CO_RETURN_IF_ERROR(content);
+  }
+  co_return Status();
+}
+
+std::vector<const DataObject*> list_objects(const Manifest& manifest) {
+  std::vector<const DataObject*> objects;
+  if (manifest.catalog.has_value()) objects.push_back(&*manifest.catalog);
+  for (const PageObject& pages : manifest.page_objects) objects.push_back(&pages.object);
+  for (const DataObject& object : manifest.mutation_objects) objects.push_back(&object);
+  return objects;
+}
+
+// Checks the relations between consecutive readable manifests.
+class ChainCheck {
+ public:
+  Status check_manifest(const Manifest& manifest) {
+    const std::optional<Manifest> previous = std::exchange(previous_, manifest);
+    if (previous.has_value()) CIRRUS_RETURN_IF_ERROR(check_succession(*previous, manifest));
+    if (manifest.catalog.has_value()) copied_ranges_.emplace(kAbsoluteKeyEnd);
+    if (!copied_ranges_.has_value()) return {};
+    for (const PageObject& pages : manifest.page_objects) {
+      copied_ranges_->assign(pages.range, true);
+      copied_ranges_->coalesce(pages.range);
+    }
+    if (manifest.state.running_pass.has_value()) return {};
+    const RangeMap<bool> copied_ranges = *std::move(copied_ranges_);
+    copied_ranges_.reset();
+    for (const auto entry : copied_ranges) {
+      if (entry.value) continue;
+      return make_error(ErrorCode::data_corrupt, "the pass that ends with manifest {} lacks {}",
+                        manifest.sequence, entry.get_range().to_string());
+    }
+    return {};
+  }
+
+ private:
+  std::optional<Manifest> previous_;
+  std::optional<RangeMap<bool>> copied_ranges_;  // Of a pass whose manifests have all been read.
+};
+
+class Verification {
+ public:
+  Verification(const Repository& repository, VerificationReport& report,
+               std::function<void(const Error&)> report_problem)
+      : repository_(repository), report_(report), report_problem_(std::move(report_problem)) {}
+
+  Task<Status> verify_window(Window window) {
+    SequenceNumber sequence = window.first_pass.first_sequence;
+    ManifestScanner scanner(repository_, sequence, window.last_sequence);
+    for (ChainCheck chain; scanner.has_next(); ++sequence) {
+      const Result<Manifest> manifest = co_await scanner.read_next();
+      ++report_.object_count;
+      std::vector<Status> results{manifest.to_status()};
+      if (manifest.is_ok()) {
+        results.push_back(chain.check_manifest(*manifest));
+        for (const DataObject* object : list_objects(*manifest)) {
+          results.push_back(co_await verify_object(repository_.get_store(), *object));
+          ++report_.object_count;
+          report_.byte_count += object->size;
+        }
+      } else {
+        chain = {};
+      }
+      for (const Status& result : results) {
+        if (result.is_ok()) continue;
+        const Status status = co_await record_error(sequence, result.get_error());
+        CIRRUS_CO_RETURN_IF_ERROR(status);
+      }
+    }
+    co_return Status();
+  }
+
+ private:
+  // Ignores an object that retention has deleted since the verification began.
+  Task<Status> record_error(SequenceNumber sequence, Error error) {
+    if (!is_damage(error)) co_return error;
+    if (sequence >= first_needed_sequence_) {
+      const Result<std::optional<Manifest>> newest = co_await repository_.read_newest_manifest();
+      CIRRUS_CO_RETURN_IF_ERROR(newest);
+      const std::vector<Window> windows = newest->value_or(Manifest{}).state.windows;
+      if (!windows.empty()) first_needed_sequence_ = windows.front().first_pass.first_sequence;
+    }
+    if (sequence < first_needed_sequence_) co_return Status();
+    ++report_.problem_count;
+    report_problem_(error);
+    co_return Status();
+  }
+
+  const Repository& repository_;
+  VerificationReport& report_;
+  std::function<void(const Error&)> report_problem_;
+  SequenceNumber first_needed_sequence_ = 0;
+};
+
+}  // namespace
+
+Task<Status> verify_backup(const Repository& repository, VerificationReport& report,
+                           std::function<void(const Error&)> report_problem) {
+  const Result<std::optional<Manifest>> newest = co_await repository.read_newest_manifest();
+  CIRRUS_CO_RETURN_IF_ERROR(newest);
+  const std::vector<Window> windows = newest->value_or(Manifest{}).state.windows;
+  Verification verification(repository, report, std::move(report_problem));
+  for (const Window& window : windows) {
+    report.windows.push_back(window.get_bounds());
+    const Status status = co_await verification.verify_window(window);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
+}  // namespace cirrus::backup

@@ -1,0 +1,233 @@
+#include <nlohmann/json.hpp>
+
+#include "backup/restore_plan.h"
+#include "backup/time_format.h"
+#include "backup/verification.h"
+#include "cli/command.h"
+#include "cli/database_session.h"
+#include "cli/duration_option.h"
+#include "cli/progress_output.h"
+#include "restore/backup_client.h"
+#include "runtime/real/real_runtime.h"
+
+namespace cirrus::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kPollInterval = 100ms;
+// `backup start` fails once the nodes have been unable to use the store for this long.
+constexpr Duration kStoreErrorTimeout = 5s;
+constexpr Duration kCatchUpTimeout = 10s;
+
+struct BackupCommandOptions {
+  ConnectionOptions connection;
+  std::string url;
+  int64_t retention_seconds = 0;
+  bool is_json = false;
+};
+
+using BackupAction = Task<Status> (*)(BackupClient, const BackupCommandOptions&);
+
+Json convert_window(const RestorableWindow& window) {
+  return {{"earliest_version", window.earliest_version},
+          {"latest_version", window.latest_version},
+          {"earliest_time", backup::format_time(window.earliest_time)},
+          {"latest_time", backup::format_time(window.latest_time)}};
+}
+
+// The bounds at the top level are those of the last window.
+Json convert_windows(const std::vector<RestorableWindow>& windows, Duration lag) {
+  Json result = convert_window(windows.empty() ? RestorableWindow{} : windows.back());
+  result["lag_seconds"] = to_seconds(lag);
+  for (Json& value : result) {
+    if (windows.empty()) value = nullptr;
+  }
+  result["windows"] = Json::array();
+  for (const RestorableWindow& window : windows)
+    result["windows"].push_back(convert_window(window));
+  return result;
+}
+
+// A path need not be valid UTF-8.
+void print_json(const Json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace));
+}
+
+void print_windows(const std::vector<RestorableWindow>& windows) {
+  if (windows.empty()) fmt::print("Restorable: nothing yet\n");
+  for (const RestorableWindow& window : windows) {
+    fmt::print("Restorable: {}\n", backup::describe_window(window));
+  }
+}
+
+std::string describe_snapshot(const BackupProgress& progress) {
+  return fmt::format("Snapshot pass: {} copied{}",
+                     format_megabytes(progress.snapshot_bytes.value_or(0)),
+                     progress.error.has_value() ? "; " + progress.error->to_string() : "");
+}
+
+// Returns once the window has reached a version after the call. It keeps `progress` current.
+Task<Status> wait_until_restorable(BackupClient& client, BackupProgress& progress) {
+  std::optional<Version> start_version;
+  for (Duration error_duration{};; co_await sleep_for(kPollInterval)) {
+    const Result<BackupStatus> status = co_await client.get_status();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    if (!status->configuration.has_value()) {
+      co_return make_error(ErrorCode::operation_cancelled,
+                           "another command has stopped the backup");
+    }
+    start_version = start_version.value_or(status->committed_version);
+    progress = status->progress;
+    if (progress.is_window_open && progress.windows.back().latest_version >= *start_version) {
+      co_return Status();
+    }
+    if (!progress.error.has_value() || progress.error->get_class() != ErrorClass::permanent) {
+      error_duration = {};
+    } else if (error_duration += kPollInterval; error_duration >= kStoreErrorTimeout) {
+      co_return *progress.error;
+    }
+  }
+}
+
+Task<Status> start_backup(BackupClient client, const BackupCommandOptions& options) {
+  const Result<BackupStatus> previous = co_await run_with_command_timeout(client.get_status());
+  CIRRUS_CO_RETURN_IF_ERROR(previous);
+  std::optional<Duration> retention;
+  if (options.retention_seconds != 0) retention = std::chrono::seconds(options.retention_seconds);
+  Status status = co_await run_with_command_timeout(client.start_backup(options.url, retention));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+
+  BackupProgress progress;
+  status = co_await run_with_progress(wait_until_restorable(client, progress),
+                                      [&progress] { return describe_snapshot(progress); });
+  if (status.is_ok()) {
+    fmt::print("The backup to {} is running.\n", options.url);
+    print_windows(progress.windows);
+  } else if (!previous->configuration.has_value()) {
+    const Status stopped = co_await run_with_command_timeout(client.stop_backup());
+    CIRRUS_CO_RETURN_IF_ERROR(stopped);
+  }
+  co_return status;
+}
+
+Task<Status> stop_backup(BackupClient client, const BackupCommandOptions& /*options*/) {
+  const Result<BackupStatus> status =
+      co_await run_with_command_timeout(client.wait_until_current(kCatchUpTimeout));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const std::optional<BackupConfiguration>& configuration = status->configuration;
+  if (!configuration.has_value()) {
+    fmt::print("No backup is running.\n");
+    co_return Status();
+  }
+  const Status stopped = co_await run_with_command_timeout(client.stop_backup());
+  CIRRUS_CO_RETURN_IF_ERROR(stopped);
+  fmt::print("The backup to {} has stopped.\n", configuration->destination.url);
+  print_windows(status->progress.windows);
+  co_return Status();
+}
+
+Json convert_status(const BackupStatus& status) {
+  const auto& [configuration, progress, committed_version, instance_id] = status;
+  Json result = convert_windows(progress.windows, progress.lag.value_or(0s));
+  result["running"] = configuration.has_value();
+  result["url"] = configuration ? Json(configuration->destination.url) : Json();
+  result["retention_seconds"] = configuration ? Json(configuration->retention / 1s) : Json();
+  result["committed_version"] = committed_version;
+  result["snapshot_bytes"] = progress.snapshot_bytes ? Json(*progress.snapshot_bytes) : Json();
+  result["error"] = progress.error ? Json(progress.error->to_string()) : Json();
+  return result;
+}
+
+Task<Status> print_status(BackupClient client, const BackupCommandOptions& options) {
+  const Result<BackupStatus> status = co_await run_with_command_timeout(client.get_status());
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const BackupProgress& progress = status->progress;
+  if (options.is_json) {
+    print_json(convert_status(*status));
+  } else if (const std::optional<BackupConfiguration>& configuration = status->configuration) {
+    fmt::print("Destination: {}\nRetention: {} s\n", configuration->destination.url,
+               configuration->retention / 1s);
+    print_windows(progress.windows);
+    if (progress.lag.has_value()) fmt::print("Lag: {:.1f} s\n", to_seconds(*progress.lag));
+    if (progress.snapshot_bytes.has_value()) {
+      fmt::print("{}\n", describe_snapshot(progress));
+    } else if (progress.error.has_value()) {
+      fmt::print("Error: {}\n", progress.error->to_string());
+    }
+  } else {
+    fmt::print("No backup is running.\n");
+  }
+  co_return Status();
+}
+
+Task<Status> verify_backup(Runtime& runtime, const BackupCommandOptions& options) {
+  const auto repository = co_await backup::Repository::open_existing(runtime, options.url);
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  const UnixTime start_time = runtime.read_wall_clock();
+  backup::VerificationReport report;
+  const auto describe_progress = [&report] {
+    return fmt::format("Checked {} objects, {}", report.object_count,
+                       format_megabytes(report.byte_count));
+  };
+  const auto print_problem = [](const Error& error) {
+    std::fputs((error.message + "\n").c_str(), stderr);
+  };
+  const Status status = co_await run_with_progress(
+      backup::verify_backup(*repository, report, print_problem), describe_progress);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+
+  const std::vector<RestorableWindow>& windows = report.windows;
+  if (options.is_json) {
+    const Duration lag = windows.empty() ? 0s : start_time - windows.back().latest_time;
+    Json result = convert_windows(windows, std::max<Duration>(lag, 0s));
+    result["object_count"] = report.object_count;
+    result["data_bytes"] = report.byte_count;
+    result["problem_count"] = report.problem_count;
+    print_json(result);
+  } else {
+    fmt::print("{}.\n", describe_progress());
+    if (report.problem_count == 0) print_windows(windows);
+  }
+  if (report.problem_count > 0) {
+    co_return make_error(ErrorCode::data_corrupt, "{} of {} objects are missing or damaged",
+                         report.problem_count, report.object_count);
+  }
+  if (!windows.empty()) co_return Status();
+  co_return make_error(ErrorCode::not_restorable, "{} has no complete snapshot pass", options.url);
+}
+
+}  // namespace
+
+void add_backup_command(CommandSet& commands) {
+  CommandSet group = commands.add_group("backup", "Back up all tenants continuously");
+  const auto options = std::make_shared<BackupCommandOptions>();
+  const auto add = [&](const char* name, const char* description, BackupAction action) -> auto& {
+    CLI::App& command = group.add(name, description, [options, action] {
+      return run_with_cluster(options->connection, [&](ClusterSession& session) {
+        return run_with_database(
+            session, [&](Database& database) { return action(BackupClient(database), *options); });
+      });
+    });
+    add_connection_options(command, options->connection);
+    return command;
+  };
+
+  CLI::App& start = add("start", "Start the backup, and wait until it is restorable", start_backup);
+  start.add_option("url", options->url, "file:///DIRECTORY, which all stateless nodes share")
+      ->required();
+  add_duration_option(start, "--retention", options->retention_seconds,
+                      "How long a moment stays restorable, such as 12h; by default 7d");
+  add("stop", "Stop the backup, and keep its objects", stop_backup);
+  add("status", "Show what can be restored", print_status)
+      .add_flag("--json", options->is_json, "Print JSON");
+
+  CLI::App& verify = group.add("verify", "Check every object, without a cluster", [options] {
+    RealRuntime runtime;
+    return runtime.run(verify_backup(runtime, *options));
+  });
+  verify.add_option("url", options->url, "file:///DIRECTORY")->required();
+  verify.add_flag("--json", options->is_json, "Print JSON");
+}
+
+}  // namespace cirrus::cli

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "backup/replay.h"
+#include "client/transaction.h"
+#include "restore/mutation_buffer.h"
+#include "restore/restore_options.h"
+
+namespace cirrus::restore {
+
+// A body for run_transaction(). `mutations` are committed ones, and so have no versionstamps.
+Task<Status> add_mutations(Transaction& transaction, const MutationList& mutations);
+
+// Writes the data of a restore with ordinary transactions, each of which applies exactly once.
+class TenantWriter final : public backup::ReplayTarget {
+ public:
+  // `destinations` has the staging tenant for each id of the backup. The writer adds the size of
+  // each committed transaction to `written_bytes`.
+  TenantWriter(Database& database, std::map<TenantId, Tenant> destinations,
+               const RestoreOptions& options, uint64_t& written_bytes);
+
+  // Each fails with the first error of any earlier transaction.
+  Task<Status> write_rows(TenantId tenant, KeyValueList rows) override;
+  Task<Status> write_mutations(TenantId tenant, MutationList mutations) override;
+
+  // Returns once all writes have committed.
+  Task<Status> finish_writes();
+
+ private:
+  Task<> flush_buffer();
+  Task<> start_batch(WriteBatch batch);
+  Task<> commit_batch(WriteBatch batch);
+
+  Database& database_;
+  std::map<TenantId, Tenant> destinations_;
+  RestoreOptions options_;
+  uint64_t& written_bytes_;
+  MutationBuffer buffer_;
+  size_t in_flight_bytes_ = 0;
+  Condition batch_ended_;
+  Status status_;
+  TaskGroup commits_;
+};
+
+}  // namespace cirrus::restore

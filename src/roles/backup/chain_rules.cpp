@@ -1,0 +1,138 @@
+#include "roles/backup/chain_rules.h"
+
+namespace cirrus::backup {
+namespace {
+
+constexpr Version kMaxManifestSpan = 10 * kVersionsPerSecond;
+// One block of a file system.
+constexpr uint64_t kManifestCostBytes = 4 * kKibibyte;
+
+bool is_pass_complete(const Manifest& manifest, const RunningPass& pass) {
+  // A window must begin at a sampled version, so that its first time is restorable too.
+  return std::ranges::all_of(pass.remaining_ranges, &KeyRange::is_empty) &&
+         pass.newest_version <= manifest.end_version &&
+         manifest.time_samples.back().version == manifest.end_version;
+}
+
+}  // namespace
+
+Manifest continue_chain(const Manifest& previous) {
+  return {.sequence = previous.sequence + 1,
+          .begin_version = previous.end_version,
+          .end_version = previous.end_version,
+          .time_samples = {previous.time_samples.back()},
+          .layout = previous.layout,
+          .state = previous.state};
+}
+
+Manifest restart_chain(const std::optional<Manifest>& previous, Version version, TimeSample sample,
+                       StreamLayout layout) {
+  CIRRUS_ASSERT(sample.version <= version);
+  Manifest manifest = previous.has_value() ? continue_chain(*previous) : Manifest{};
+  manifest.begin_version = version;
+  manifest.end_version = version;
+  manifest.time_samples = {sample};
+  manifest.layout = std::move(layout);
+  manifest.state.completed_pass.reset();
+  manifest.state.running_pass.reset();
+  return manifest;
+}
+
+Version choose_end_version(Version begin_version, Version committed_version,
+                           const ClusterState& state) {
+  Version limit = begin_version + kMaxManifestSpan;
+  for (const Generation& generation : state.generations) {
+    // No commit has a version between these two.
+    if (generation.recovery_version < limit) limit = std::max(limit, generation.start_version);
+  }
+  return std::clamp(committed_version, begin_version, limit);
+}
+
+void add_time_sample(Manifest& manifest, TimeSample sample) {
+  CIRRUS_ASSERT(sample.version <= manifest.end_version);
+  std::vector<TimeSample>& samples = manifest.time_samples;
+  if (sample.version < samples.back().version) return;
+  sample.time = std::max(sample.time, samples.back().time + 1us);
+  // Of consecutive samples with one version, only the first and the last carry information.
+  if (samples.size() > 1 && samples.back().version == samples[samples.size() - 2].version) {
+    samples.pop_back();
+  }
+  samples.push_back(sample);
+}
+
+bool is_pass_due(const Manifest& manifest, const BackupOptions& options, Duration retention) {
+  const ChainState& state = manifest.state;
+  if (state.running_pass.has_value()) return false;
+  if (!state.completed_pass.has_value()) return true;
+  // Retention can delete only what precedes a pass.
+  const Duration age = manifest.get_end_time() - state.completed_pass->end.time;
+  return age >= std::min(options.max_snapshot_interval, retention) ||
+         (age >= options.min_snapshot_interval &&
+          state.bytes_since_pass >= state.completed_pass->byte_count);
+}
+
+void begin_pass(Manifest& manifest, const Metadata& metadata, DataObject catalog, Version version,
+                size_t max_task_count) {
+  CIRRUS_ASSERT(version >= manifest.end_version && manifest.page_objects.empty());
+  const size_t task_count = std::clamp<size_t>(metadata.get_teams().size(), 1, max_task_count);
+  const size_t shards_per_task = (metadata.get_shards().size() + task_count - 1) / task_count;
+  RunningPass pass{.first_sequence = manifest.sequence, .newest_version = version};
+  size_t shard_index = 0;
+  for (const auto shard : metadata.get_shards()) {
+    if (shard_index++ % shards_per_task == 0) pass.remaining_ranges.push_back({shard.begin});
+    pass.remaining_ranges.back().end = shard.end;
+  }
+  manifest.catalog = std::move(catalog);
+  manifest.state.running_pass = std::move(pass);
+  manifest.state.bytes_since_pass = 0;
+}
+
+void add_pages(Manifest& manifest, PageObject pages) {
+  CIRRUS_ASSERT(manifest.state.running_pass.has_value());
+  RunningPass& pass = *manifest.state.running_pass;
+  const auto range = std::ranges::find_if(pass.remaining_ranges, [&](const KeyRange& remaining) {
+    return remaining.begin == pages.range.begin && !remaining.is_empty();
+  });
+  CIRRUS_ASSERT(range != pass.remaining_ranges.end() && range->contains(pages.range),
+                "the pass does not need {}", pages.range.to_string());
+  range->begin = pages.range.end;
+  pass.newest_version = std::max(pass.newest_version, pages.newest_version);
+  pass.byte_count += pages.object.size;
+  manifest.page_objects.push_back(std::move(pages));
+}
+
+void finish_manifest(Manifest& manifest) {
+  ChainState& state = manifest.state;
+  state.bytes_since_pass += kManifestCostBytes;
+  for (const DataObject& object : manifest.mutation_objects) state.bytes_since_pass += object.size;
+
+  if (state.running_pass.has_value() && is_pass_complete(manifest, *state.running_pass)) {
+    const CompletedPass pass{state.running_pass->first_sequence, manifest.sequence,
+                             manifest.time_samples.back(), state.running_pass->byte_count};
+    if (!state.completed_pass.has_value()) state.windows.push_back({pass});
+    state.completed_pass = pass;
+    state.running_pass.reset();
+  }
+  if (!state.completed_pass.has_value()) return;
+  Window& window = state.windows.back();
+  window.last_sequence = manifest.sequence;
+  window.latest_version = manifest.end_version;
+  window.latest_time = manifest.get_end_time();
+}
+
+void shorten_windows(ChainState& state, const CompletedPass& first_pass) {
+  std::erase_if(state.windows, [&](const Window& window) {
+    return window.last_sequence < first_pass.last_sequence;
+  });
+  CIRRUS_ASSERT(!state.windows.empty(), "retention has removed the last window");
+  CompletedPass& current = state.windows.front().first_pass;
+  if (current.last_sequence < first_pass.last_sequence) current = first_pass;
+}
+
+SequenceNumber find_first_needed_sequence(const Manifest& manifest) {
+  const ChainState& state = manifest.state;
+  if (!state.windows.empty()) return state.windows.front().first_pass.first_sequence;
+  return state.running_pass.has_value() ? state.running_pass->first_sequence : manifest.sequence;
+}
+
+}  // namespace cirrus::backup

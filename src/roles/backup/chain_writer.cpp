@@ -1,0 +1,191 @@
+#include "roles/backup/chain_writer.h"
+
+#include "base/probe.h"
+#include "roles/backup/chain_rules.h"
+#include "roles/backup/history_check.h"
+#include "runtime/combinators.h"
+
+namespace cirrus::backup {
+namespace {
+
+constexpr int kMaxTaskAttemptCount = 3;
+
+}  // namespace
+
+Task<Error> ChainWriter::write_manifests() {
+  Runtime& runtime = context_.role.runtime;
+  for (bool has_gap = !context_.manifest.has_value();;) {
+    co_await sleep_for(std::max<Duration>(next_manifest_time_ - runtime.get_time(), 0s));
+    next_manifest_time_ = runtime.get_time() + context_.options.manifest_interval;
+    Task<Result<Manifest>> build = has_gap ? build_first_manifest() : build_next_manifest();
+    Result<Manifest> manifest = co_await std::move(build);
+    has_gap = !manifest.is_ok() && is_gap(manifest.get_error());
+    if (has_gap) {
+      CIRRUS_PROBE("a backup ends its window at a gap");
+      runtime.log(Severity::warning, "backup_gap", "the window ends, and a new pass begins: {}",
+                  manifest.get_error().message);
+      continue;
+    }
+    CIRRUS_CO_RETURN_IF_ERROR(manifest);
+    const Status status = co_await commit_manifest(*std::move(manifest));
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+}
+
+Task<Result<Manifest>> ChainWriter::build_first_manifest() {
+  copier_.reset();
+  delta_cursor_.reset();
+  unused_deltas_.clear();
+  MetadataFollower& follower = context_.role.metadata;
+  while (true) {
+    // A read version of this generation follows any lossy recovery, and its replacement of rows.
+    const GenerationId generation = get_view().get_generation().id;
+    const TimeSample sample = co_await context_.sampler.wait_for_next_sample();
+    co_await follower.wait_for_position(sample.version, context_.options.manifest_interval + 1s);
+    if (get_view().get_generation().id != generation || follower.get_position() < sample.version ||
+        sample.version < get_view().get_generation().start_version) {
+      continue;
+    }
+    Manifest manifest = restart_chain(context_.manifest, follower.get_position(), sample,
+                                      describe_streams(follower.get_metadata()));
+    manifest.history = make_history_mark(get_view().state);
+    co_return manifest;
+  }
+}
+
+Status ChainWriter::check_continuity() const {
+  const Manifest& manifest = context_.get_manifest();
+  return check_history(get_view().state, manifest.history, manifest.end_version);
+}
+
+Task<Result<Manifest>> ChainWriter::build_next_manifest() {
+  // The sample also proves that the view is current, as check_history() requires.
+  const TimeSample newest_sample = co_await context_.sampler.wait_for_next_sample();
+  CIRRUS_CO_RETURN_IF_ERROR(check_continuity());
+  Manifest manifest = continue_chain(context_.get_manifest());
+  manifest.end_version =
+      choose_end_version(manifest.begin_version, newest_sample.version, get_view().state);
+  if (manifest.end_version < newest_sample.version) next_manifest_time_ = {};
+
+  DeltaTranslator translator(manifest.layout);
+  Status status = co_await read_deltas(manifest.end_version, translator);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  CIRRUS_CO_RETURN_IF_ERROR(check_continuity());
+  manifest.history = make_history_mark(get_view().state);
+  manifest.layout = translator.get_layout();
+  manifest.catalog_changes = translator.get_catalog_changes();
+  status = co_await copy_mutations(manifest, translator.list_assignments());
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+
+  for (const TimeSample& sample : context_.sampler.take_samples(manifest.end_version)) {
+    add_time_sample(manifest, sample);
+  }
+  if (copier_.has_value()) copier_->move_pages_to(manifest);
+  co_return manifest;
+}
+
+Task<Status> ChainWriter::read_deltas(Version end_version, DeltaTranslator& translator) {
+  if (!delta_cursor_.has_value()) {
+    delta_position_ = context_.get_manifest().end_version;
+    delta_cursor_.emplace(context_.role.transport, context_.role.views, kMetadataDeltaStream,
+                          delta_position_, StreamCursorOptions{.is_committed_only = true});
+  }
+  StreamCursor& cursor = *delta_cursor_;
+  while (delta_position_ < end_version) {
+    Result<CursorBatch> next = co_await cursor.read_next();
+    CIRRUS_CO_RETURN_IF_ERROR(next);
+    CIRRUS_CO_RETURN_IF_ERROR(check_continuity());
+    std::ranges::move(next->batch.entries, std::back_inserter(unused_deltas_));
+    delta_position_ = next->batch.end_version;
+  }
+  for (; !unused_deltas_.empty(); unused_deltas_.pop_front()) {
+    const StreamEntry& entry = unused_deltas_.front();
+    if (entry.version > end_version) break;
+    const Result<MetadataStreamEntry> decoded = deserialize<MetadataStreamEntry>(entry.payload);
+    CIRRUS_CO_RETURN_IF_ERROR(decoded);
+    if (const std::optional<MetadataDelta>& delta = decoded->delta) {
+      CIRRUS_CO_RETURN_IF_ERROR(translator.apply_delta(*delta, entry.version));
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> ChainWriter::copy_mutations(Manifest& manifest,
+                                         std::vector<StreamAssignment> streams) {
+  std::vector<Task<Result<CopyMutationsReply>>> tasks;
+  for (std::span<const StreamAssignment> remaining = streams; !remaining.empty();) {
+    const auto part =
+        remaining.first(std::min(remaining.size(), context_.options.streams_per_task));
+    tasks.push_back(run_mutation_task(tasks.size(), {context_.make_task_context(),
+                                                     manifest.begin_version,
+                                                     manifest.end_version,
+                                                     manifest.history,
+                                                     get_view().get_generation().id,
+                                                     {part.begin(), part.end()}}));
+    remaining = remaining.subspan(part.size());
+  }
+  std::vector<Result<CopyMutationsReply>> replies = co_await run_all(std::move(tasks));
+  for (Result<CopyMutationsReply>& reply : replies) {
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+    std::ranges::move(reply->objects, std::back_inserter(manifest.mutation_objects));
+  }
+  co_return Status();
+}
+
+Task<Result<CopyMutationsReply>> ChainWriter::run_mutation_task(size_t index,
+                                                                CopyMutationsRequest request) {
+  for (int attempt = 1;; ++attempt) {
+    Result<CopyMutationsReply> reply = co_await context_.dispatcher.run_task(index, request);
+    if (reply.is_ok() || is_gap(reply.get_error()) || attempt == kMaxTaskAttemptCount) {
+      co_return reply;
+    }
+    context_.chain_error = reply.get_error();
+  }
+}
+
+// Begins a snapshot pass with the manifest.
+Task<Status> ChainWriter::write_catalog(Manifest& manifest) {
+  MetadataFollower& follower = context_.role.metadata;
+  co_await follower.wait_for_position(manifest.end_version,
+                                      context_.options.manifest_interval + 1s);
+  const Version version = follower.get_position();
+  // The next manifest tries again.
+  if (version < manifest.end_version) co_return Status();
+  const Metadata metadata = follower.get_metadata();
+  DataObjectBuilder builder;
+  builder.add_block(kNoTenant, serialize(make_catalog(metadata, version)));
+  Result<DataObject> catalog = co_await builder.write_object(
+      repository_.get_store(),
+      draw_data_name(manifest.sequence, "catalog", context_.role.runtime.get_random()));
+  CIRRUS_CO_RETURN_IF_ERROR(catalog);
+  begin_pass(manifest, metadata, *std::move(catalog), version,
+             context_.options.max_snapshot_task_count);
+  co_return Status();
+}
+
+Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
+  if (is_pass_due(manifest, context_.options, context_.configuration.retention)) {
+    const Status status = co_await write_catalog(manifest);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  finish_manifest(manifest);
+  if (retention_.has_value()) retention_->update_state(manifest.state);
+  const Status status = co_await repository_.write_manifest(manifest);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  context_.manifest = std::move(manifest);
+  context_.chain_error.reset();
+
+  const std::optional<RunningPass>& pass = context_.get_manifest().state.running_pass;
+  if (pass.has_value() && !copier_.has_value()) {
+    copier_.emplace(context_, *pass);
+  } else if (!pass.has_value() && copier_.has_value()) {
+    copier_.reset();
+    context_.snapshot_error.reset();
+    context_.role.runtime.log(Severity::info, "backup_pass_completed", "at version {}",
+                              context_.get_manifest().end_version);
+  }
+  if (!retention_.has_value()) retention_.emplace(context_, repository_);
+  co_return Status();
+}
+
+}  // namespace cirrus::backup

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/streams/stream_cursor.h"
+#include "roles/backup/delta_translator.h"
+#include "roles/backup/retention.h"
+#include "roles/backup/snapshot_copier.h"
+
+namespace cirrus::backup {
+
+// Extends the chain from the context's manifest, which must be the newest in the store.
+//
+// Invariant: the context's manifest advances only once its successor is durable, and the logs are
+// asked to retain all later versions.
+class ChainWriter {
+ public:
+  ChainWriter(ManagerContext& context, const Repository& repository)
+      : context_(context), repository_(repository) {}
+
+  // Returns the first error after which the newest manifest must be read again.
+  Task<Error> write_manifests();
+
+ private:
+  Task<Result<Manifest>> build_first_manifest();
+  Task<Result<Manifest>> build_next_manifest();
+  Task<Status> commit_manifest(Manifest manifest);
+  Task<Status> read_deltas(Version end_version, DeltaTranslator& translator);
+  Task<Status> copy_mutations(Manifest& manifest, std::vector<StreamAssignment> streams);
+  Task<Result<CopyMutationsReply>> run_mutation_task(size_t index, CopyMutationsRequest request);
+  Task<Status> write_catalog(Manifest& manifest);
+
+  const ClusterView& get_view() const { return *context_.role.views.get(); }
+  // Fails if the cluster's history no longer continues the context's manifest.
+  Status check_continuity() const;
+
+  ManagerContext& context_;
+  const Repository& repository_;
+  Instant next_manifest_time_;
+
+  std::optional<StreamCursor> delta_cursor_;
+  Version delta_position_ = 0;
+  std::deque<StreamEntry> unused_deltas_;  // Up to `delta_position_`.
+
+  std::optional<SnapshotCopier> copier_;
+  std::optional<Retention> retention_;
+};
+
+}  // namespace cirrus::backup

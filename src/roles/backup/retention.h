@@ -1,0 +1,34 @@
+#pragma once
+
+#include "backup/repository.h"
+#include "roles/backup/manager_context.h"
+
+namespace cirrus::backup {
+
+// Removes what is older than the configured retention, in two steps: a manifest first shortens the
+// windows, and their objects are deleted at least one retention_interval later.
+//
+// Invariant: it deletes nothing that a window or the running pass needs, and nothing at all while a
+// restore into this cluster is running. The last window is never removed.
+class Retention {
+ public:
+  Retention(ManagerContext& context, const Repository& repository);
+
+  // Records the results so far in the state of the next manifest.
+  void update_state(ChainState& state) const;
+
+ private:
+  Task<> run_periodically();
+  Task<Status> choose_first_pass();
+  Task<Status> delete_objects_before(SequenceNumber end_sequence);
+  Task<Status> delete_objects(std::vector<std::string> names);
+  bool is_restore_running() const;
+
+  ManagerContext& context_;
+  const Repository& repository_;
+  std::optional<CompletedPass> first_pass_;
+  SequenceNumber oldest_sequence_ = 0;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::backup

@@ -1,0 +1,64 @@
+#include "roles/backup/task_dispatcher.h"
+
+#include <set>
+
+#include "cluster/status/cluster_health.h"
+#include "protocol/controller_messages.h"
+
+namespace cirrus::backup {
+namespace {
+
+constexpr Duration kRefreshInterval = 5s;
+constexpr Duration kAvoidanceDuration = 30s;
+
+std::vector<Address> select_workers(const std::vector<NodeStatus>& nodes, const ClusterView& view) {
+  std::set<NodeId> busy_nodes;
+  for (const NodeDuty& duty : list_duties(view)) {
+    const bool is_light = duty.kind == RoleKind::coordinator ||
+                          duty.kind == RoleKind::distributor || duty.kind == RoleKind::rate_limiter;
+    if (duty.is_current && !is_light) busy_nodes.insert(duty.node.id);
+  }
+  std::vector<Address> workers;
+  for (const NodeStatus& status : nodes) {
+    const NodeInfo& node = status.report.node;
+    if (status.is_alive && !status.is_suspect && status.report.capabilities.stateless &&
+        !busy_nodes.contains(node.id) && !view.state.configuration.is_drained(node.id)) {
+      workers.push_back(node.address);
+    }
+  }
+  return workers;
+}
+
+}  // namespace
+
+TaskDispatcher::TaskDispatcher(RoleContext context)
+    : context_(context), tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(refresh_workers());
+}
+
+Address TaskDispatcher::choose_worker(size_t index) {
+  const Instant now = context_.runtime.get_time();
+  std::erase_if(avoidance_end_times_, [now](const auto& entry) { return entry.second <= now; });
+  for (size_t offset = 0; offset < workers_.size(); ++offset) {
+    const Address& worker = workers_[(index + offset) % workers_.size()];
+    if (!avoidance_end_times_.contains(worker)) return worker;
+  }
+  return context_.node.address;
+}
+
+Error TaskDispatcher::record_failure(const Address& worker, Error error) {
+  avoidance_end_times_[worker] = context_.runtime.get_time() + kAvoidanceDuration;
+  if (error.message.empty()) error.message = get_error_definition(error.code).description;
+  return make_error(error.code, "node {}: {}", worker.to_string(), error.message);
+}
+
+Task<> TaskDispatcher::refresh_workers() {
+  for (;; co_await sleep_for(kRefreshInterval)) {
+    auto call = context_.transport.call({context_.views.get()->controller, kControllerService},
+                                        ListNodesRequest{});
+    const Result<ListNodesReply> reply = co_await call.get_result(kRefreshInterval);
+    if (reply.is_ok()) workers_ = select_workers(reply->nodes, *context_.views.get());
+  }
+}
+
+}  // namespace cirrus::backup

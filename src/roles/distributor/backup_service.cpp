@@ -1,0 +1,148 @@
+#include "roles/distributor/backup_service.h"
+
+#include "roles/distributor/id_allocation.h"
+#include "roles/distributor/restore_changes.h"
+#include "runtime/ticks.h"
+
+namespace cirrus::distributor {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 2s;
+constexpr size_t kMaxUrlBytes = 4096;
+
+Result<Changes> plan_backup_change(const Metadata& metadata,
+                                   const ConfigureBackupRequest& request) {
+  const std::optional<BackupConfiguration>& configuration = request.configuration;
+  if (configuration.has_value() &&
+      (configuration->retention <= 0s || configuration->destination.url.size() > kMaxUrlBytes)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the retention must be positive, and the URL may have {} bytes",
+                      kMaxUrlBytes);
+  }
+  if (metadata.get_backup() == configuration) return Changes{};
+  if (metadata.get_backup_change_version() > request.read_version) {
+    return make_error(ErrorCode::not_committed, "the backup has changed after read_version {}",
+                      request.read_version);
+  }
+  return Changes{ConfigureBackup{configuration}};
+}
+
+}  // namespace
+
+BackupService::BackupService(RoleContext context, MetadataEditor& editor)
+    : context_(context), editor_(editor), tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(maintain_periodically());
+}
+
+void BackupService::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &BackupService::handle_get_status);
+  service.add_handler(this, &BackupService::handle_configure);
+  service.add_handler(this, &BackupService::handle_begin_restore);
+  service.add_handler(this, &BackupService::handle_renew_restore);
+  service.add_handler(this, &BackupService::handle_publish_restore);
+  service.add_handler(this, &BackupService::handle_abort_restore);
+}
+
+Task<Result<rpc::Empty>> BackupService::commit_edit(Edit edit) {
+  co_await editor_.synchronize();
+  const Metadata& metadata = context_.metadata.get_metadata();
+  if (metadata.get_teams().empty() ||
+      metadata.is_salvage_pending(context_.views.get()->state.history)) {
+    co_return make_error(ErrorCode::unavailable, "the storage teams are not ready");
+  }
+  const Status status = co_await editor_.commit(std::move(edit));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return rpc::Empty{};
+}
+
+Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest /*request*/) {
+  const Version read_version = co_await editor_.synchronize();
+  BackupStatus status{.configuration = context_.metadata.get_metadata().get_backup(),
+                      .committed_version = read_version,
+                      .instance_id = context_.views.get()->state.instance_id};
+  if (!status.configuration.has_value()) co_return status;
+  Result<BackupProgress> progress = co_await context_.transport.call(
+      {context_.node.address, kBackupService}, BackupProgressRequest{});
+  CIRRUS_CO_RETURN_IF_ERROR(progress);
+  status.progress = *std::move(progress);
+  co_return status;
+}
+
+Task<Result<rpc::Empty>> BackupService::handle_configure(ConfigureBackupRequest request) {
+  co_return co_await commit_edit(
+      [&](const Metadata& metadata) { return plan_backup_change(metadata, request); });
+}
+
+Task<Result<BeginRestoreReply>> BackupService::handle_begin_restore(BeginRestoreRequest request) {
+  const Result<rpc::Empty> result = co_await commit_edit([&](const Metadata& metadata) {
+    return plan_restore_begin(metadata, request,
+                              choose_next_tenant_number(metadata, context_.views.get()->state));
+  });
+  CIRRUS_CO_RETURN_IF_ERROR(result);
+  BeginRestoreReply reply;
+  for (const Bytes& name : request.names) {
+    const TenantInfo* tenant = context_.metadata.get_metadata().find_tenant_by_name(
+        make_staging_name(request.restore, name));
+    if (tenant == nullptr) co_return make_expired_lease_error();
+    reply.tenants.push_back(tenant->id);
+  }
+  co_return reply;
+}
+
+Result<rpc::Empty> BackupService::handle_renew_restore(const RenewRestoreRequest& request) {
+  const auto renewal = renewal_times_.find(request.restore);
+  if (renewal != renewal_times_.end()) renewal->second = context_.runtime.get_time();
+  return rpc::Empty{};
+}
+
+Task<Result<rpc::Empty>> BackupService::handle_publish_restore(PublishRestoreRequest request) {
+  co_return co_await commit_edit(
+      [&](const Metadata& metadata) { return plan_restore_publication(metadata, request); });
+}
+
+Task<Result<rpc::Empty>> BackupService::handle_abort_restore(AbortRestoreRequest request) {
+  const auto remove_tenants = [&](const Metadata& metadata) {
+    return plan_restore_abort(metadata, request.restore);
+  };
+  do {
+    const Result<rpc::Empty> result = co_await commit_edit(remove_tenants);
+    CIRRUS_CO_RETURN_IF_ERROR(result);
+  } while (!remove_tenants(context_.metadata.get_metadata()).empty());
+  co_return rpc::Empty{};
+}
+
+Task<> BackupService::maintain_periodically() {
+  while (true) {
+    co_await sleep_until_tick(context_.runtime, kMaintenanceInterval);
+    co_await resume_lost_backup();
+    co_await expire_leases();
+  }
+}
+
+// A lossy recovery may lose the configuration with the metadata, and must not end the backup.
+Task<> BackupService::resume_lost_backup() {
+  const auto configure_backup = [this](const Metadata& metadata) {
+    const std::optional<BackupConfiguration>& lost = context_.metadata.get_former_metadata().backup;
+    if (!lost.has_value() || metadata.get_backup_change_version() != 0) return Changes{};
+    return Changes{ConfigureBackup{lost}};
+  };
+  if (configure_backup(context_.metadata.get_metadata()).empty()) co_return;
+  static_cast<void>(co_await commit_edit(configure_backup));
+}
+
+Task<> BackupService::expire_leases() {
+  const std::vector<RestoreId> restores = list_restores(context_.metadata.get_metadata());
+  std::erase_if(renewal_times_, [&](const auto& renewal) {
+    return !std::ranges::binary_search(restores, renewal.first);
+  });
+  for (const RestoreId restore : restores) {
+    const Instant now = context_.runtime.get_time();
+    const Instant renewal_time = renewal_times_.try_emplace(restore, now).first->second;
+    if (now - renewal_time < RenewRestoreRequest::kLeaseDuration) continue;
+    context_.runtime.log(Severity::warning, "restore_expired",
+                         "deleting the staging tenants of restore {:016x}", restore);
+    static_cast<void>(co_await handle_abort_restore({restore}));
+  }
+}
+
+}  // namespace cirrus::distributor

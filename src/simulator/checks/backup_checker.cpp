@@ -1,0 +1,178 @@
+#include "simulator/checks/backup_checker.h"
+
+#include "restore/restore.h"
+#include "simulator/world/simulated_object_store.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr const char* kUrl = "file:///backup";
+
+bool is_restorable(const BackupStatus& status, Version version) {
+  return std::ranges::any_of(status.progress.windows, [version](const RestorableWindow& window) {
+    return window.earliest_version <= version && version <= window.latest_version;
+  });
+}
+
+Task<Status> clear_all_keys(Transaction& transaction) {
+  transaction.clear_range("", kUserKeyEnd);
+  co_return Status();
+}
+
+RestoreOptions draw_restore_options(Random& random) {
+  RestoreOptions options;
+  options.transaction_bytes = size_t{1} << random.draw_between(8, 18);
+  options.max_in_flight_bytes = size_t{1} << random.draw_between(12, 20);
+  options.mutation_buffer_bytes = size_t{1} << random.draw_between(13, 22);
+  return options;
+}
+
+}  // namespace
+
+BackupChecker::BackupChecker(SimulatedCluster& cluster, Violations& violations)
+    : world_(cluster.get_world()),
+      violations_(violations),
+      random_(world_.get_random().draw_bits()),
+      process_(world_.add_process("backup-checker")),
+      database_(cluster.open_database(process_)) {
+  process_.spawn(run_phases());
+}
+
+std::string BackupChecker::describe_progress() const {
+  const BackupProgress& progress = status_.progress;
+  return fmt::format(
+      "{} restores; committed version {}; last window: {}; error: {}", restore_count_,
+      status_.committed_version,
+      progress.windows.empty() ? "none" : backup::describe_window(progress.windows.back()),
+      progress.error.has_value() ? progress.error->to_string() : "none");
+}
+
+Task<> BackupChecker::run_phases() {
+  TaskGroup writers(process_.get_runtime().get_scheduler());
+  for (int64_t count = random_.draw_between(1, 2); count > 0; --count) {
+    const size_t key_count = size_t{1} << random_.draw_between(3, 8);
+    ModeledTenant& tenant =
+        tenants_.emplace_back(fmt::format("backup/{}", count), random_.draw_bits(), key_count);
+    violations_.add_if_error("backup", co_await database_.create_tenant(tenant.get_name()));
+    writers.spawn(tenant.run_writer(database_, random_.draw_duration(40ms, 300ms)));
+  }
+  co_await sleep_for(random_.draw_duration(0s, 5s));
+  co_await start_backup();
+
+  TaskGroup store_faults(process_.get_runtime().get_scheduler());
+  has_store_faults_ = random_.draw_boolean();
+  if (has_store_faults_) store_faults.spawn(inject_store_faults());
+  while (!is_stopping_) {
+    co_await restore_random_version(random_.draw_element(tenants_));
+    const bool should_pause = random_.draw_boolean(0.05);
+    if (should_pause) violations_.add_if_error("backup stop", co_await client_.stop_backup());
+    co_await sleep_for(random_.draw_duration(0s, 6s));
+    if (should_pause) co_await start_backup();
+  }
+  store_faults.cancel_all();
+  has_store_faults_ = false;
+  world_.get_object_store(kUrl)->get_faults() = {};
+  for (ModeledTenant& tenant : tenants_) tenant.request_stop();
+  co_await writers.join();
+
+  co_await refresh_status();
+  const Version last_commit_bound = status_.committed_version;
+  while (!status_.progress.is_window_open ||
+         status_.progress.windows.back().latest_version < last_commit_bound) {
+    co_await sleep_for(200ms);
+    co_await refresh_status();
+  }
+  const Version version = status_.progress.windows.back().latest_version;
+  for (ModeledTenant& tenant : tenants_) {
+    violations_.add_if_error("final restore", co_await check_restore(tenant, version));
+  }
+  is_finished_ = true;
+}
+
+Task<> BackupChecker::inject_store_faults() {
+  ObjectStoreFaults& faults = world_.get_object_store(kUrl)->get_faults();
+  while (true) {
+    co_await sleep_for(random_.draw_duration(0s, 15s));
+    faults.max_latency = random_.draw_duration(1ms, 200ms);
+    faults.error_probability = random_.draw_fraction() / 5;
+    faults.is_unresponsive = random_.draw_boolean(0.3);
+    co_await sleep_for(random_.draw_duration(0s, 8s));
+    faults = {};
+  }
+}
+
+Task<> BackupChecker::start_backup() {
+  const Duration retention = random_.draw_boolean() ? 1h : random_.draw_duration(5s, 30s);
+  Status status;
+  do {
+    status = co_await client_.start_backup(kUrl, retention);
+  } while (status.has_error(ErrorCode::io_error) || status.has_error(ErrorCode::timed_out));
+  violations_.add_if_error("backup start", status);
+}
+
+Task<> BackupChecker::refresh_status() {
+  const Result<BackupStatus> status = co_await client_.get_status();
+  violations_.add_if_error("backup status", status.to_status());
+  if (status.is_ok()) status_ = *status;
+}
+
+// Prefers the versions at which a mistake by one shows.
+Task<> BackupChecker::restore_random_version(ModeledTenant& tenant) {
+  co_await refresh_status();
+  std::vector<Version> commit_versions = tenant.list_commit_versions();
+  if (status_.progress.windows.empty() || commit_versions.empty()) co_return;
+  const Version first_commit_version = commit_versions.front();
+  const RestorableWindow window = random_.draw_element(status_.progress.windows);
+  Version version = random_.draw_boolean() ? window.earliest_version : window.latest_version;
+  std::erase_if(commit_versions, [&](Version commit_version) {
+    return commit_version <= window.earliest_version || commit_version > window.latest_version;
+  });
+  if (!commit_versions.empty() && random_.draw_boolean(0.7)) {
+    version = random_.draw_element(commit_versions);
+    version -= random_.draw_between(0, 1);
+  }
+  if (version < first_commit_version) co_return;
+  violations_.add_if_error("restore", co_await check_restore(tenant, version));
+}
+
+Task<Status> BackupChecker::check_restore(ModeledTenant& tenant, Version version) {
+  const Bytes name = fmt::format("backup/copy{:016x}", random_.draw_bits());
+  RestoreProgress progress;
+  Status status = co_await restore_tenants(
+      database_, {kUrl, tenant.get_name(), name, {version}, draw_restore_options(random_)},
+      progress);
+  if (!status.is_ok()) co_return co_await check_failed_restore(name, version, status.get_error());
+
+  // The copy has any quota that a fault had given the original.
+  status = co_await database_.set_tenant_quota(name, {});
+  if (status.is_ok()) status = co_await tenant.compare_copy(database_, name, version);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  if (tenant.is_model_exact()) ++restore_count_;
+  co_return co_await delete_copy(name);
+}
+
+Task<Status> BackupChecker::check_failed_restore(Bytes name, Version version, Error error) {
+  const Result<TenantId> id = co_await database_.find_tenant_id(name);
+  if (!id.has_error(ErrorCode::tenant_not_found)) {
+    co_return make_error(ErrorCode::check_failed, "{} exists after {}", name, error.to_string());
+  }
+  using enum ErrorCode;
+  if (error.code == disk_full || error.code == commit_unknown_result_fatal) co_return Status();
+  if (has_store_faults_ && (error.code == io_error || error.code == timed_out)) co_return Status();
+  // Retention may have removed the version before the restore began.
+  co_await refresh_status();
+  const bool is_expired = (error.code == not_restorable || error.code == file_not_found) &&
+                          !is_restorable(status_, version);
+  co_return is_expired ? Status() : error;
+}
+
+Task<Status> BackupChecker::delete_copy(Bytes name) {
+  Status status;
+  do {
+    status = co_await run_transaction(database_, database_.open_tenant(name), clear_all_keys);
+  } while (status.has_error(ErrorCode::commit_unknown_result_fatal));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await database_.delete_tenant(std::move(name));
+}
+
+}  // namespace cirrus::simulator

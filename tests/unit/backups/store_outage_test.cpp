@@ -1,0 +1,105 @@
+// A backup that cannot proceed never harms the cluster, and recovers by itself.
+
+#include "roles/controller/controller.h"
+#include "simulator/faults/recovery_commands.h"
+#include "unit/backups/backup_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class BackupOutage : public BackupFixture {
+ protected:
+  // Checks the windows on both sides of one gap.
+  void check_gap() {
+    wait_for_current_window();
+    const std::vector<RestorableWindow> windows = get_status().progress.windows;
+    ASSERT_EQ(windows.size(), 2);
+    for (const RestorableWindow& window : windows) check_window(window, 1);
+    EXPECT_EQ(describe(restore_copy({windows[0].latest_version + 1})), "not_restorable");
+  }
+};
+
+TEST_F(BackupOutage, TheLogsRetainTheCommitsOfAnOutageWithinTheLimit) {
+  options.roles.log->cache_bytes = 16 * kKibibyte;
+  start_cluster();
+  start_backup();
+  get_store().get_faults().is_unresponsive = true;
+  run_for(120s);
+  const BackupProgress stalled = get_status().progress;
+  EXPECT_GT(stalled.lag.value(), 115s);
+  EXPECT_EQ(describe(stalled.error.value()), "timed_out");
+
+  get_store().get_faults() = {};
+  const RestorableWindow window = wait_for_current_window();
+  EXPECT_EQ(get_status().progress.windows.size(), 1);
+  EXPECT_FALSE(get_status().progress.error.has_value());
+  check_window(window);
+}
+
+TEST_F(BackupOutage, ADeadStoreNeitherFillsALogNorSlowsACommit) {
+  options.roles.log->cache_bytes = 256 * kKibibyte;
+  start_cluster();
+  for (Process* log : cluster->find_roles(RoleKind::log)) {
+    DiskDevice& device = log->get_device();
+    device.capacity_bytes = device.image.get_used_bytes() + 100'000'000;
+  }
+  start_backup();
+  get_store().get_faults().is_unresponsive = true;
+  // The commits are 1.5 times the free space of a log.
+  for (int count = 0; count < 1500; ++count, run_for(200ms)) {
+    ASSERT_EQ(describe(cluster->set_value("filler", Bytes(100'000, 'v'), 100ms)), "ok") << count;
+  }
+  get_store().get_faults() = {};
+  check_gap();
+}
+
+TEST_F(BackupOutage, ADeadStoreDelaysTheRepairOfALostLogOnlyByTheHoldTimeout) {
+  start_cluster();
+  start_backup();
+  get_store().get_faults().is_unresponsive = true;
+  run_for(10s);
+  cluster->find_role(RoleKind::log).crash();
+  const Duration timeout = options.roles.controller->backup_generation_hold_timeout + 10s;
+  ASSERT_EQ(describe(cluster->wait_until_fully_replicated(timeout)), "ok");
+  get_store().get_faults() = {};
+  check_gap();
+}
+
+TEST_F(BackupOutage, ALossyRecoveryEndsTheWindowAndItsCommitsStayRestorable) {
+  options.machines.insert(options.machines.end(), 4, {kLogOnly});
+  start_cluster();
+  start_backup();
+  run_for(2s);
+  const RestorableWindow old_window = wait_for_current_window();
+  tenant->request_stop();
+  run_for(50ms);
+  for (Process* log : cluster->find_roles(RoleKind::log)) log->crash();
+  run_for(10s);
+  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, false, true))), "ok");
+  run_for(40s);
+  accept_reported_losses(*cluster);
+  cluster->reopen_database();
+
+  const RestorableWindow new_window = wait_for_current_window();
+  EXPECT_GT(new_window.earliest_version, old_window.latest_version);
+  const std::vector<backup::Manifest> manifests = read_manifests();
+  EXPECT_NE(manifests.front().history.incarnation, manifests.back().history.incarnation);
+  check_window(old_window, 1);
+  EXPECT_EQ(describe(restore_copy({})), "ok");
+}
+
+TEST_F(BackupOutage, ASecondClusterWritesNothingToTheStore) {
+  start_cluster();
+  start_backup();
+  SimulatedCluster other_cluster(2, options);
+  auto& other_objects = other_cluster.get_world().get_object_store(kUrl)->get_objects();
+  other_objects = get_store().get_objects();
+  EXPECT_EQ(
+      describe(other_cluster.run(BackupClient(other_cluster.get_database()).start_backup(kUrl))),
+      "wrong_cluster");
+  other_cluster.get_world().run_for(5s);
+  EXPECT_TRUE(other_objects == get_store().get_objects());
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
