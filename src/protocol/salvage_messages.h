@@ -191,8 +191,11 @@ struct RecoveryPlan {
   std::vector<PlanSource> sources;
   std::vector<LossReport> losses;
   std::vector<Address> absent_members;  // Unknown if the metadata is lost.
+  // Whether the generation runs, and the plan repairs nothing unless one of its losses is accepted.
+  bool has_only_losses = false;
   CIRRUS_FIELDS((1, state), (2, generation), (3, waiting_for), (4, id), (5, newest_version),
-                (6, are_logs_current), (7, sources), (8, losses), (9, absent_members));
+                (6, are_logs_current), (7, sources), (8, losses), (9, absent_members),
+                (20, has_only_losses));
 
   // Returns null if `ids` accept every required loss.
   const LossReport* find_unaccepted_loss(const std::vector<LossId>& ids) const {

@@ -155,6 +155,7 @@ class RecoverProcedure {
       outcome_.losses = plan->losses;
       co_return ids.get_error();
     }
+    if (plan->has_only_losses && !has_passed_id(*plan)) co_return report_unaccepted_losses(*plan);
     const Result<rpc::Empty> reply = co_await send_request(
         AcceptRecoveryPlanRequest{plan->generation, plan->id, *ids, may_omit_log_groups_});
     CIRRUS_CO_RETURN_IF_ERROR(reply);
@@ -185,10 +186,15 @@ class RecoverProcedure {
 
   // A plan from old logs that needs no id waits for restarting members, whose copies may be newer.
   std::string describe_wait(const RecoveryPlan& plan) const {
+    for (const LossReport& loss : plan.losses) {
+      if (loss.unscanned_copies.empty() || plan.state == PlanState::collecting) continue;
+      return fmt::format("node {} to scan its damaged copy",
+                         loss.unscanned_copies.front().to_string());
+    }
+    if (plan.state == PlanState::collecting) return plan.waiting_for;
     const bool is_accepted_unseen = options_.is_data_loss_accepted && !has_passed_ids() &&
                                     plan.find_unaccepted_loss({}) == nullptr;
-    if (plan.are_logs_current || plan.absent_members.empty() || !is_accepted_unseen)
-      return plan.waiting_for;
+    if (plan.are_logs_current || plan.absent_members.empty() || !is_accepted_unseen) return {};
     return fmt::format("storage node {}, which may be restarting",
                        plan.absent_members.front().to_string());
   }
@@ -282,8 +288,7 @@ class RecoverProcedure {
     co_return PlanProgress{"the distributor"};
   }
 
-  // Lists the losses of the teams that `applied_plan` has left unchanged. A team whose members are
-  // all down is no failure, unless an id was meant to end that.
+  // Lists the losses of the teams that `applied_plan` has left unchanged.
   Task<Status> report_result(const RecoveryPlan& applied_plan, const ControllerStatus& status) {
     outcome_.is_applied = true;
     write_output_(fmt::format("Plan {:08x} is applied.\n", applied_plan.id));
@@ -303,18 +308,23 @@ class RecoverProcedure {
       co_return make_error(ErrorCode::not_committed,
                            "an accepted loss has appeared after the replay of the logs");
     }
-    outcome_.losses = plan->losses;
     for (const LossReport& loss : plan->losses) {
       if (std::ranges::count(applied_plan.losses, loss.id, &LossReport::id) == 0)
         write_output_(format_loss(loss));
     }
+    may_omit_log_groups_ = false;
+    co_return report_unaccepted_losses(*plan);
+  }
+
+  // A team whose members are all down is no failure, unless an id was meant to end that.
+  Status report_unaccepted_losses(const RecoveryPlan& plan) {
+    outcome_.losses = plan.losses;
     write_output_(
         "The ranges of the unaccepted losses stay unavailable until nodes with newer copies "
         "return. " +
-        format_acceptance_advice(*plan, false));
-    if (!has_passed_ids() && std::ranges::all_of(plan->losses, &LossReport::is_team_down))
-      co_return Status();
-    co_return make_decision_error();
+        format_acceptance_advice(plan, may_omit_log_groups_));
+    if (!has_passed_ids() && std::ranges::all_of(plan.losses, &LossReport::is_team_down)) return {};
+    return make_decision_error();
   }
 
   rpc::Transport& transport_;

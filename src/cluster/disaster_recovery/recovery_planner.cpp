@@ -70,6 +70,7 @@ class RecoveryPlanner {
                       .sources = list_sources(sources),
                       .losses = list_losses(sources),
                       .absent_members = list_absent_members()};
+    plan.has_only_losses = has_only_losses(plan, sources);
     plan.id = compute_plan_id(plan, sources);
     plan.waiting_for = describe_incomplete_inventories(plan);
     if (!plan.waiting_for.empty()) {
@@ -216,6 +217,32 @@ class RecoveryPlanner {
     return addresses;
   }
 
+  bool has_only_losses(const RecoveryPlan& plan, const SalvageSources& sources) const {
+    const ClusterState& stored_state = inventory_.stored_state;
+    if (plan.losses.empty() || inventory_.generation_end.has_value() ||
+        metadata_.is_salvage_pending(stored_state.history) || !replaying_teams_.empty() ||
+        !std::equal(stored_state.generations.begin(), stored_state.generations.end(),
+                    state_.generations.begin())) {
+      return false;
+    }
+    const RangeMap<RangeSource> best_sources = sources.find_sources(true);
+    for (const auto source : best_sources) {
+      if (source.value.node == 0 || copies_.at(source.value.node).description.state == following)
+        continue;
+      for (const auto shard : metadata_.get_shards().find_intersecting(source.begin, source.end)) {
+        if (std::ranges::count(plan.losses, shard.value.owner, &LossReport::team) == 0)
+          return false;
+      }
+    }
+    return std::ranges::all_of(metadata_.get_teams(), [&](const auto& team) {
+      return std::ranges::count(plan.losses, team.first, &LossReport::team) > 0 ||
+             std::ranges::any_of(copies_, [&](const auto& copy) {
+               return copy.second.description.team == team.first &&
+                      copy.second.description.state == following;
+             });
+    });
+  }
+
   // With current logs, the newest version grows until the acceptance ends the generation, and any
   // copy that follows its stream has it.
   static PlanId compute_plan_id(const RecoveryPlan& plan, const SalvageSources& sources) {
@@ -314,12 +341,19 @@ Result<StoredRecoveryPlan> accept_recovery_plan(const RecoveryPlan& plan,
   return stored;
 }
 
-void record_applied_plan(const Metadata& metadata, ClusterState& state) {
-  // A follower can still hold the metadata of a superseded history with a later forced recovery.
-  if (!state.recovery_plan.has_value() || metadata.is_salvage_pending(state.history) ||
+void update_plan_state(const Metadata& metadata, Version position, ClusterState& state) {
+  // A follower can still hold earlier metadata, or that of a superseded history.
+  if (position < state.generations.back().start_version ||
       state.history.is_lost(metadata.get_salvage_version()))
     return;
-  state.recovery_plan->state = PlanState::applied;
+  if (metadata.is_salvage_pending(state.history)) {
+    // A register of disk format 2 has no plan, and old logs can lack the result of an applied one.
+    if (!state.recovery_plan.has_value())
+      state.recovery_plan = {.base_version = find_base_version(state)};
+    state.recovery_plan->state = PlanState::accepted;
+  } else if (state.recovery_plan.has_value()) {
+    state.recovery_plan->state = PlanState::applied;
+  }
 }
 
 }  // namespace cirrus

@@ -58,8 +58,8 @@ Result<StoredRecoveryPlan> accept_recovery_plan(const RecoveryPlan& plan,
                                                 const std::vector<LossId>& ids,
                                                 const ClusterState& state);
 
-// Marks the accepted plan of `state` as applied if `metadata` has its result.
+// Records in `state` whether `metadata`, which is at `position`, has the result of the last plan.
 // Requires: the last generation of `state` runs.
-void record_applied_plan(const Metadata& metadata, ClusterState& state);
+void update_plan_state(const Metadata& metadata, Version position, ClusterState& state);
 
 }  // namespace cirrus

@@ -252,7 +252,7 @@ Task<Status> GenerationSupervisor::update_register() {
   update_addresses(state, context_.registry);
   record_unseen_members(context_.metadata.get_metadata(), context_.metadata.get_position(),
                         context_.registry, state);
-  record_applied_plan(context_.metadata.get_metadata(), state);
+  update_plan_state(context_.metadata.get_metadata(), context_.metadata.get_position(), state);
   review_team_suspension(context_.metadata.get_metadata(), context_.metadata.get_position(),
                          context_.registry, context_.runtime.get_random(), state);
   suspend_teams(std::exchange(teams_to_suspend_, {}), detector_.get_committed_version(),

@@ -216,6 +216,11 @@ TEST_F(RestoreWithRunningLog, OldDiskWithLowSpaceKeepsItsCommits) {
   EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
 
+TEST_F(RestoreWithWitness, RecoverReadsTheLogsThatStartAfterTheRecovery) {
+  ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
+  EXPECT_EQ(recover_and_read_value("key"), kValue);
+}
+
 TEST_F(RestoreWithWitness, CompletedRecoveryDeletesNoRestoredLog) {
   ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
   ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);

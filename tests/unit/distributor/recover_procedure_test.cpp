@@ -1,5 +1,6 @@
 // Runs the steps of `cirruskv recover` as a whole.
 
+#include "cluster/disaster_recovery/recovery_planner.h"
 #include "unit/distributor/forced_recovery_fixture.h"
 
 namespace cirrus::simulator {
@@ -102,6 +103,44 @@ TEST_F(RecoverProcedure, ChangedSourceVoidsAPlanBeforeItsAcceptance) {
   EXPECT_EQ(read_values(), make_values("new"));
 }
 
+TEST_F(RecoverProcedure, ListingTheLossOfATeamForcesNoRecovery) {
+  start_cluster(6);
+  count_forced_steps();
+  replace_disks(list_members());
+  run_for(10s);
+  const RecoverOutcome listing = run_command({.is_data_loss_accepted = true});
+  EXPECT_FALSE(listing.status.is_ok());
+  ASSERT_EQ(listing.losses.size(), 1);
+  EXPECT_EQ(forced_step_count, 0);
+  EXPECT_TRUE(
+      run_command({.is_data_loss_accepted = true, .accepted_losses = {listing.losses[0].id}})
+          .is_applied);
+  EXPECT_EQ(read_values(), make_values("old", listing.losses, "absent"));
+}
+
+TEST_F(RecoverProcedure, FailedSourceVoidsAnAcceptedPlanUntilItReturns) {
+  start_cluster(3);
+  write_values("new");
+  run_for(1s);
+  const ProcessList members = list_members();
+  replace_disks(cluster->find_roles(RoleKind::log));
+  const RecoveryPlan plan = fetch_plan(true);
+  cluster->get_world().get_trace().add_observer(
+      [members, is_paused = false](const TraceEvent& event) mutable {
+        if (event.name != "recovery_completed" || std::exchange(is_paused, true)) return;
+        for (Process* node : members) node->pause();
+      });
+  const RecoverOutcome outcome =
+      run_command({.may_omit_log_groups = true, .accepted_plan = plan.id});
+  ASSERT_FALSE(outcome.status.is_ok());
+  EXPECT_NE(outcome.status.get_error().message.find("is void"), std::string::npos);
+  run_for(120s);
+  for (Process* node : members) node->resume();
+  run_for(10s);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values(), make_values("new"));
+}
+
 TEST_F(RecoverProcedure, PlanIdOutlastsTheController) {
   start_cluster(6);
   replace_disks(list_members());
@@ -174,6 +213,21 @@ TEST_F(RecoverProcedure, TenantThatOldLogsLackKeepsItsName) {
   run_for(10s);
   ASSERT_EQ(describe(run_command({.is_data_loss_accepted = true}).status), "ok");
   EXPECT_EQ(read_values(), make_values("new"));
+}
+
+// Release 0.3.0 stored no plan. The command offers one only while the register has an accepted one.
+TEST(StoredPlan, IsAcceptedWhileTheMetadataLacksItsResult) {
+  const Timeline forced{1000, 100, {100}};
+  ClusterState state{.generations = {{.id = 2, .start_version = 1000}},
+                     .history = {{{10, 0}, forced}, 1000, forced}};
+  Metadata metadata;
+  update_plan_state(metadata, 999, state);
+  EXPECT_EQ(state.find_accepted_plan(), nullptr);
+  update_plan_state(metadata, 1000, state);
+  EXPECT_NE(state.find_accepted_plan(), nullptr);
+  metadata.apply({0, {Salvage{}}}, 1001);
+  update_plan_state(metadata, 1001, state);
+  EXPECT_EQ(state.find_accepted_plan(), nullptr);
 }
 
 }  // namespace

@@ -98,8 +98,8 @@ void Salvager::log_accepted_losses(const LossesByTeam& losses,
                                    const std::set<TeamId>& deferred_teams) {
   for (const auto& [team, loss] : losses) {
     if (deferred_teams.contains(team)) continue;
-    const StoredRecoveryPlan* plan = get_state().find_accepted_plan();
-    CIRRUS_ASSERT(plan != nullptr && std::ranges::count(plan->accepted_losses, loss.id) > 0,
+    const std::optional<StoredRecoveryPlan>& plan = get_state().recovery_plan;
+    CIRRUS_ASSERT(plan.has_value() && std::ranges::count(plan->accepted_losses, loss.id) > 0,
                   "loss {:08x} is not accepted", loss.id);
     for (const auto& [range, source] : loss.ranges) {
       context_.runtime.log(
