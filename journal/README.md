@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options with their measu
 ## Clients and network
 
 - [The cost of the C ABI](client-c-abi.md)
+- [A client library for any distribution](portable-client.md)
 - [Limits on the clients of a node](client-limits.md)
 - [Options and futures of the C ABI](client-options-and-futures.md)
 - [Which replica a read goes to](client-replica-choice.md)

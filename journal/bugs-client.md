@@ -63,6 +63,8 @@ progress, and a transaction with a single read still backs off.
 
 ## One unexplained SIGSEGV
 
+Its probable cause was [found later](bugs/bug-detach-of-a-lookup-thread-crashes.md).
+
 **Symptom.** One of 200 `libfdb_c.so` processes of `cirruskv bench` crashed on the slice at 7c49de3, with TLS, while shards moved and proxies
 changed. There was no core file.
 

@@ -99,7 +99,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
 | | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
 | | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
-| | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. If a host used OpenSSL first, `exit()` in a signal handler during a credential load waits 10 s (seen). LeakSanitizer reports leaks when opens race the stop (seen). |
+| | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. LeakSanitizer reports leaks when opens race the stop (seen). |
 
 ## Omissions of `status`
 

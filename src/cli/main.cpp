@@ -8,6 +8,7 @@
 #include "cli/literal_arguments.h"
 #include "cli/number_validation.h"
 #include "cli/standard_output.h"
+#include "runtime/real/fatal_signals.h"
 
 namespace {
 
@@ -53,6 +54,7 @@ void handle_output_exceptions() {
 #endif
 
 int main(int argument_count, char** arguments) {
+  cirrus::install_fatal_signal_handlers();
   CLI::App application("A multi-tenant, strictly serializable, ordered key-value store.",
                        "cirruskv");
   application.set_version_flag("--version",

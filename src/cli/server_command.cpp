@@ -16,6 +16,7 @@
 #include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "runtime/real/real_runtime.h"
+#include "runtime/real/standard_error.h"
 #include "runtime/real/tcp_network.h"
 #include "runtime/real/thread_priority.h"
 
@@ -163,6 +164,7 @@ Task<> exit_on_signal(RealRuntime& runtime, NodeShutdown shutdown) {
   co_await race(discard_result(make_task<bool>(shutdown.is_complete)),
                 runtime.wait_for_termination_signal(), run_timer(kMaxShutdownDuration));
   runtime.log(Severity::info, "node_stopped", "exiting");
+  flush_standard_error();
   std::_Exit(EXIT_SUCCESS);
 }
 

@@ -8,7 +8,11 @@ namespace cirrus {
 namespace {
 
 constexpr Duration kRefreshTimeout = 50ms;
-constexpr Duration kRecheckInterval = 1s;
+// A cached answer that was stale expires soon, whereas an alias stays for good. The interval
+// between lookups therefore grows with the time for which the answer has not changed.
+constexpr Duration kMinRecheckInterval = 1s;
+constexpr Duration kMaxRecheckInterval = 60s;
+constexpr int kAgePerRecheckInterval = 16;
 
 }  // namespace
 
@@ -37,8 +41,11 @@ Task<HostResolver::Resolution> HostResolver::resolve_address(Address address) {
 
 Task<> HostResolver::wait_for_address_change(Address address, Address numeric_address) {
   if (address == numeric_address) co_await sleep_forever();
-  while (true) {
-    co_await sleep_for(kRecheckInterval);
+  for (Duration age{};;) {
+    const Duration interval =
+        std::clamp(age / kAgePerRecheckInterval, kMinRecheckInterval, kMaxRecheckInterval);
+    co_await sleep_for(interval);
+    age += interval;
     const Resolution resolution = co_await resolve_address(address);
     if (resolution.is_ok() && std::ranges::count(*resolution, numeric_address) == 0) co_return;
   }

@@ -106,6 +106,16 @@ def test_futures_fail_after_stop_and_fork(run_in_project, client_environment):
     assert "all checks passed" in run_in_project("c", "./a.out")
 
 
+def test_library_detaches_no_running_thread(run_in_project, client_environment, tmp_path):
+    cluster_file = tmp_path / "named.cluster"
+    numeric_content = Path(client_environment["FDB_CLUSTER_FILE"]).read_text()
+    cluster_file.write_text(numeric_content.replace("127.0.0.1", "localhost"))
+    flags = [client_environment[name] for name in ("CGO_CFLAGS", "CGO_LDFLAGS")]
+    run_in_project("c", "clang-19", "calls_after_close.c", "abort_on_detach.c", *flags, "-lfdb_c")
+    output = run_in_project("c", "env", f"FDB_CLUSTER_FILE={cluster_file}", "./a.out")
+    assert "all checks passed" in output
+
+
 @pytest.fixture
 def run_python_with_library(run_in_project, client_environment):
     """Returns a function that runs a Python program in which `library` is a compiled C file."""

@@ -52,6 +52,27 @@ def test_warning_to_a_closed_pipe_raises_no_signal(start_application):
     assert application.returncode == 0
 
 
+FILL_PIPE_AND_READ = """
+import fcntl
+os.write(2, bytes(fcntl.fcntl(2, fcntl.F_GETPIPE_SZ)))
+open(os.environ["CIRRUSKV_CREDENTIAL"], "w").close()
+time.sleep(3)
+database.options.set_transaction_timeout(100)
+try:
+    database.get(b"key")
+except fdb.FDBError as error:
+    raise SystemExit(error.code != 1031)
+"""
+
+
+def test_warning_to_a_full_pipe_does_not_block_a_timeout(start_application):
+    with start_application(FILL_PIPE_AND_READ) as application:
+        try:
+            assert application.wait(timeout=30) == 0
+        finally:
+            application.kill()
+
+
 def test_warning_does_not_enter_a_file_that_reuses_the_descriptor(start_application, tmp_path):
     statements = "os.dup2(os.open('data', os.O_WRONLY | os.O_CREAT), 2)"
     with start_application(statements) as application:

@@ -87,11 +87,9 @@ Status run_network_threads() {
 
 // Returns after the stop even if a callback never does.
 Status run_network_threads_detached() {
-  std::packaged_task<Status()> task(run_network_threads);
-  std::future<Status> result = task.get_future();
-  Result<std::jthread> thread = start_thread(std::move(task));
-  CIRRUS_RETURN_IF_ERROR(thread);
-  thread->detach();
+  const auto task = std::make_shared<std::packaged_task<Status()>>(run_network_threads);
+  std::future<Status> result = task->get_future();
+  CIRRUS_RETURN_IF_ERROR(start_detached_thread([task] { (*task)(); }));
   get_library().is_stop_requested.wait(false);
   return result.wait_for(kCallbackTimeout) == std::future_status::ready ? result.get() : Status();
 }

@@ -15,8 +15,7 @@ namespace {
 
 // Uses the calling thread if no other can start.
 void run_detached(const std::function<void()>& function) {
-  Result<std::jthread> thread = start_thread(function);
-  thread.is_ok() ? thread->detach() : function();
+  if (!start_detached_thread(function).is_ok()) function();
 }
 
 bool is_callback_callable(FDBCallback callback) {

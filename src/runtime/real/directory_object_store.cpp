@@ -32,9 +32,8 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
     jobs_.emplace_back(job);
     has_work_.notify_one();
     if (thread_count_ >= std::min(running_job_count_ + jobs_.size(), kMaxThreadCount)) return {};
-    Result<std::jthread> thread = start_thread([queue = shared_from_this()] { queue->run_jobs(); });
-    CIRRUS_RETURN_IF_ERROR(thread);
-    thread->detach();
+    CIRRUS_RETURN_IF_ERROR(
+        start_detached_thread([queue = shared_from_this()] { queue->run_jobs(); }));
     ++thread_count_;
     return {};
   }

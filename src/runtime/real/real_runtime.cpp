@@ -78,15 +78,29 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+std::string format_event(Severity severity, std::string_view event, std::string_view message) {
+  constexpr std::array kSeverityNames{"debug", "info", "warning", "error"};
+  const Duration since_epoch = std::chrono::system_clock::now().time_since_epoch();
+  const nlohmann::ordered_json record{
+      {"time",
+       fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(since_epoch / 1s), since_epoch % 1s / 1us)},
+      {"severity", kSeverityNames.at(static_cast<size_t>(severity))},
+      {"event", event},
+      {"message", message}};
+  return record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
 }  // namespace
 
 RealRuntime::RealRuntime()
     : Runtime(draw_system_seed(), std::chrono::steady_clock::now()),
+      log_writer_(std::make_unique<StandardErrorWriter>()),
       poller_(std::make_unique<EventPoller>()),
       network_(std::make_unique<TcpNetwork>(get_scheduler(), *poller_)),
       workers_(std::make_unique<WorkerPool>()) {}
 
-RealRuntime::~RealRuntime() = default;
+// The log precedes the error that the program may print next.
+RealRuntime::~RealRuntime() { flush_standard_error(); }
 
 Status RealRuntime::open_data_directory(const std::string& path) {
   if (path.empty()) return make_error(ErrorCode::invalid_argument, "the data directory is empty");
@@ -173,21 +187,18 @@ ProcessUsage RealRuntime::get_usage() const {
 }
 
 void RealRuntime::write_log(Severity severity, std::string_view event, std::string_view message) {
-  constexpr std::array kSeverityNames{"debug", "info", "warning", "error"};
-  const Duration since_epoch = std::chrono::system_clock::now().time_since_epoch();
-  const nlohmann::ordered_json record{
-      {"time",
-       fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(since_epoch / 1s), since_epoch % 1s / 1us)},
-      {"severity", kSeverityNames.at(static_cast<size_t>(severity))},
-      {"event", event},
-      {"message", message}};
-  const std::string line =
-      record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
-  write_to_standard_error(line);
+  std::string text = format_event(severity, event, message);
+  if (dropped_event_count_ > 0) {
+    const std::string report =
+        fmt::format("{} events were dropped while stderr was blocked", dropped_event_count_);
+    text.insert(0, format_event(Severity::warning, "log_events_dropped", report));
+  }
+  dropped_event_count_ = log_writer_->enqueue_line(std::move(text)) ? 0 : dropped_event_count_ + 1;
 }
 
 void RealRuntime::exit_with_error(const Error& error) {
   write_log(Severity::error, "process_terminated", error.to_string());
+  flush_standard_error();
   std::_Exit(EXIT_FAILURE);
 }
 

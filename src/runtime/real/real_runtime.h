@@ -11,6 +11,7 @@
 namespace cirrus {
 
 class EventPoller;
+class StandardErrorWriter;
 class WorkerPool;
 
 // The Runtime of an operating-system process: epoll, TCP sockets and threads for disk jobs. A
@@ -56,6 +57,8 @@ class RealRuntime final : public Runtime {
   void write_log(Severity severity, std::string_view event, std::string_view message) override;
   void exit_with_error(const Error& error) override;
 
+  std::unique_ptr<StandardErrorWriter> log_writer_;
+  uint64_t dropped_event_count_ = 0;
   std::unique_ptr<EventPoller> poller_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;

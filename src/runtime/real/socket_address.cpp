@@ -7,7 +7,6 @@
 #include <cstring>
 
 #include "runtime/future.h"
-#include "runtime/real/thread_start.h"
 
 namespace cirrus {
 namespace {
@@ -54,14 +53,14 @@ Result<SocketAddress> parse_numeric_address(const Address& address) {
   return resolution->front();
 }
 
-Task<HostResolver::Resolution> resolve(Address address, std::shared_ptr<Mailbox> mailbox) {
+Task<HostResolver::Resolution> resolve(Address address, BlockingJobPool& threads,
+                                       std::shared_ptr<Mailbox> mailbox) {
   if (parse_numeric_address(address).is_ok()) co_return std::vector{address};
   const Future<Resolution> future;
-  Result<std::jthread> thread = start_thread([address, mailbox, future] {
+  const Status status = threads.submit_job([address, mailbox, future] {
     mailbox->post([future, addresses = resolve_blocking(address)] { future.set_value(addresses); });
   });
-  if (!thread.is_ok()) co_return Error{ErrorCode::connection_failed, thread.get_error().message};
-  thread->detach();
+  if (!status.is_ok()) co_return Error{ErrorCode::connection_failed, status.get_error().message};
   const Resolution& resolution = co_await future;
   CIRRUS_CO_RETURN_IF_ERROR(resolution);
   std::vector<Address> addresses;

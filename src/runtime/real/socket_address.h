@@ -6,6 +6,7 @@
 
 #include "runtime/address.h"
 #include "runtime/host_resolver.h"
+#include "runtime/real/blocking_job_pool.h"
 #include "runtime/real/event_poller.h"
 #include "runtime/task.h"
 
@@ -28,7 +29,8 @@ Result<std::vector<SocketAddress>> resolve_blocking(const Address& address);
 // Fails if the host is a name.
 Result<SocketAddress> parse_numeric_address(const Address& address);
 
-// Resolves a host name on a thread of its own, so that a slow name server delays nothing else.
-Task<HostResolver::Resolution> resolve(Address address, std::shared_ptr<Mailbox> mailbox);
+// Resolves a host name on one of `threads`, so that a slow name server delays nothing else.
+Task<HostResolver::Resolution> resolve(Address address, BlockingJobPool& threads,
+                                       std::shared_ptr<Mailbox> mailbox);
 
 }  // namespace cirrus

@@ -4,10 +4,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <deque>
+#include <mutex>
 #include <optional>
+#include <thread>
 #include <utility>
+
+#include "base/bytes.h"
 
 namespace cirrus {
 namespace {
@@ -23,7 +29,13 @@ std::optional<FileIdentity> identify_standard_error() noexcept {
 
 const std::optional<FileIdentity> kInitialIdentity = identify_standard_error();
 
-}  // namespace
+constexpr size_t kMaxUnwrittenBytes = kMebibyte;
+constexpr Duration kFlushTimeout = 1s;
+
+// The descriptor belongs to the process, and a signal handler has no access to the writers.
+constinit std::atomic<size_t> unwritten_byte_count = 0;
+
+[[gnu::destructor]] void flush_at_exit() { flush_standard_error(); }
 
 void write_to_standard_error(std::string_view text) {
   if (!kInitialIdentity.has_value() || identify_standard_error() != kInitialIdentity) return;
@@ -42,6 +54,48 @@ void write_to_standard_error(std::string_view text) {
     text.remove_prefix(byte_count);
   }
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+}
+
+}  // namespace
+
+// Invariant: one call of write_lines() is running or submitted exactly while `lines` is not empty.
+struct StandardErrorWriter::Queue {
+  void write_lines() {
+    for (std::unique_lock lock(mutex); !lines.empty(); lines.pop_front()) {
+      const std::string line = std::move(lines.front());
+      lock.unlock();
+      write_to_standard_error(line);
+      unwritten_byte_count -= line.size();
+      lock.lock();
+    }
+  }
+
+  std::mutex mutex;
+  std::deque<std::string> lines;
+};
+
+StandardErrorWriter::StandardErrorWriter() : queue_(std::make_shared<Queue>()) {}
+
+bool StandardErrorWriter::enqueue_line(std::string line) {
+  if (unwritten_byte_count >= kMaxUnwrittenBytes) return false;
+  unwritten_byte_count += line.size();
+  {
+    const std::lock_guard lock(queue_->mutex);
+    queue_->lines.push_back(std::move(line));
+    if (queue_->lines.size() > 1) return true;
+  }
+  // At the limit of threads, the line may be the only report of that problem.
+  if (!threads_.submit_job([queue = queue_] { queue->write_lines(); }).is_ok()) {
+    queue_->write_lines();
+  }
+  return true;
+}
+
+void flush_standard_error() {
+  const Instant deadline = std::chrono::steady_clock::now() + kFlushTimeout;
+  while (unwritten_byte_count > 0 && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
 }
 
 }  // namespace cirrus

@@ -1,12 +1,34 @@
 #pragma once
 
-#include <string_view>
+#include <memory>
+#include <string>
+
+#include "runtime/real/blocking_job_pool.h"
 
 namespace cirrus {
 
-// Writes `text` to descriptor 2 without raising SIGPIPE. An application may close that descriptor,
-// which then goes to its next file or socket. `text` is therefore discarded unless the descriptor
-// still refers to the file that it did when this code was loaded.
-void write_to_standard_error(std::string_view text);
+// Writes lines to descriptor 2 in order, on another thread, so that a full pipe or a hung disk does
+// not block an event loop. It raises no SIGPIPE.
+//
+// An application may close that descriptor, which then goes to its next file or socket. A line is
+// therefore discarded unless the descriptor still refers to the file that it did when this code was
+// loaded.
+class StandardErrorWriter {
+ public:
+  StandardErrorWriter();
+
+  // Returns false, and discards `line`, while the process has 1 MiB of unwritten lines.
+  [[nodiscard]] bool enqueue_line(std::string line);
+
+ private:
+  struct Queue;
+
+  std::shared_ptr<Queue> queue_;
+  BlockingJobPool threads_;
+};
+
+// Waits up to 1 s for the lines of all writers. exit() calls it, but _Exit() does not. It is
+// async-signal-safe.
+void flush_standard_error();
 
 }  // namespace cirrus

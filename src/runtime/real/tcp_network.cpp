@@ -164,8 +164,8 @@ class TcpListener final : public Listener, EventPoller::Watcher {
 }  // namespace
 
 TcpNetwork::TcpNetwork(Scheduler& scheduler, EventPoller& poller)
-    : poller_(poller), resolver_(scheduler, [&poller](Address address) {
-        return resolve(std::move(address), poller.get_mailbox());
+    : poller_(poller), resolver_(scheduler, [this](Address address) {
+        return resolve(std::move(address), lookup_threads_, poller_.get_mailbox());
       }) {}
 
 Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address) {

@@ -2,6 +2,7 @@
 
 #include "runtime/host_resolver.h"
 #include "runtime/network.h"
+#include "runtime/real/blocking_job_pool.h"
 #include "runtime/real/event_poller.h"
 
 namespace cirrus {
@@ -18,6 +19,7 @@ class TcpNetwork final : public Network {
 
  private:
   EventPoller& poller_;
+  BlockingJobPool lookup_threads_;
   HostResolver resolver_;
 };
 

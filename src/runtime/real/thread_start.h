@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <system_error>
 #include <thread>
 
@@ -17,5 +18,10 @@ Result<std::jthread> start_thread(Arguments&&... arguments) {
     return make_error(ErrorCode::operation_failed, "cannot start a thread: {}", error.what());
   }
 }
+
+// Use this instead of detach(). glibc's pthread_detach() reads the thread's descriptor after it has
+// marked the thread as detached. If the thread ends in between, its stack, which contains the
+// descriptor, may already be unmapped.
+Status start_detached_thread(std::function<void()> function);
 
 }  // namespace cirrus

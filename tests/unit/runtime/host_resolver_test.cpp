@@ -30,5 +30,24 @@ TEST(HostResolver, ListsTheAddressOfAnUnfinishedAttemptLast) {
   EXPECT_EQ(list_addresses(), (std::vector{kFirst, kSecond}));
 }
 
+TEST(HostResolver, UnchangedAliasIsLookedUpOnceAMinute) {
+  Scheduler scheduler;
+  int lookup_count = 0;
+  HostResolver resolver(scheduler, [&](Address address) {
+    ++lookup_count;
+    return look_up_host(std::move(address));
+  });
+  TaskGroup tasks(scheduler);
+  tasks.spawn(resolver.wait_for_address_change(kHost, kFirst));
+  const auto count_lookups = [&](Duration duration) {
+    const Instant end_time = scheduler.get_time() + duration;
+    while (scheduler.get_time() < end_time) scheduler.run_turn(scheduler.get_time() + 100ms);
+    return std::exchange(lookup_count, 0);
+  };
+  EXPECT_EQ(count_lookups(10'500ms), 10);
+  count_lookups(20min);
+  EXPECT_EQ(count_lookups(1h), 60);
+}
+
 }  // namespace
 }  // namespace cirrus
