@@ -12,7 +12,10 @@ FOREIGN_RETRYABLE_CODES = [1038, CLUSTER_VERSION_CHANGED, 1051, 1078, 1223, 1235
 
 
 def get_error_code(future):
-    wait_until(future.is_ready, "a ready future", timeout_seconds=20)
+    try:
+        wait_until(future.is_ready, "a ready future", timeout_seconds=20)
+    finally:
+        future.cancel()  # pytest's report calls repr(), which waits for a pending read.
     with pytest.raises(fdb.FDBError) as error:
         future.wait()
     return error.value.code

@@ -249,8 +249,11 @@ Result<DiskSpace> PosixFileSystem::get_space() {
 }
 
 Result<std::unique_ptr<File>> open_posix_file_for_reading(const std::string& path) {
-  // Without O_NONBLOCK, opening a FIFO waits for a writer.
-  return open_posix_file(path, path, O_RDONLY | O_NONBLOCK);
+  // Opening a FIFO would wait for a writer.
+  if (std::error_code error; std::filesystem::is_fifo(path, error)) {
+    return make_error(ErrorCode::io_error, "{} is a FIFO, not a regular file", path);
+  }
+  return open_posix_file(path, path, O_RDONLY);
 }
 
 }  // namespace cirrus
