@@ -31,3 +31,22 @@ Only the chosen ones were built, so the others have no numbers.
 | Who replaces a lost coordinator? | `recover` in every case: an absent majority may still run. | `recover`, only while the present disks are a majority. |
 | Where is a retired generation described? | In the register: up to 16 generations of 96 logs in every view. Reinstating for absent teams, as 647308ac did: it lost commits without any restore. | In the manifest of each log. The log stays open until every team has a durable copy, so a later plan can reinstate it for a copy that has registered. |
 | What about logs that return after the generation is written? | Reading them: that rewrites a published fork version. | They stay unread, in quarantine. The sources are made durable first, so only the loss of their disks can void the plan. |
+
+## What failed on the way
+
+| Symptom | Cause | Change |
+|---|---|---|
+| An acceptance never completed while copies waited for absent logs. | Its planning took over 3 s, after which a recovering controller resigns. | It does not resign during an acceptance. |
+| A hung disk on any node delayed each plan by 2 s. | Every node listed its quarantined copies. | That is asked only if a range lacks a copy. |
+| Each listing of an unavailable team began an incarnation. | `--accept-data-loss` accepted a plan that repaired nothing. | `RecoveryPlan::has_only_losses` |
+| A commit in every storage node's memory was listed as lost. | A copy kept an unconfirmed batch only up to the recovery version. | It keeps it up to the plan's newest version. |
+| Four tests of damage that only a conversion finds no longer reached the conversion. | The flush of the sources starts a compaction, which finds the damage and voids the plan. | They damage the row after the choice. `DamageVoidsThePlanBeforeTheLogsAreGivenUp` has their former order. |
+| `SalvageWaitsIfTheNewestCopiesFailAfterTheForecast` no longer resumed by itself. | Its sources lose power 2 ms after the view, before their last batch is durable. The guess that the earlier flush covers every version of the plan was wrong. | The test now waits until they have closed. `PowerLossAfterTheLogsAreGivenUpLosesNoCommitOfThePlan` has the earlier instant, and permits a second acceptance. |
+
+## Left open
+
+- A source that crashes between the new generation and its next flush lacks its last batch, which the next plan lists as a loss.
+- If the disks of the sources are lost after that generation, logs that return are not read, although they hold the listed commits.
+- The plan predicts the shard controls of a replay from the metadata. With old logs, a team that has never flushed its first range is listed as empty (from reading).
+- Tenant names are in no storage copy. If all logs are lost and all nodes restart, tenants return as `recovered-<id>`.
+- The files `salvage_*`, the `Salvage` delta and several tests keep their former names.
