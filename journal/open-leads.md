@@ -50,7 +50,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 
 | Area | Lead |
 |---|---|
-| Recovery | If all three logs lose their last segment, `--without-logs` also gives up their intact frames and the tenant names (seen). |
+| Recovery | If all logs are lost and all nodes restart, tenants return as `recovered-<id>`; see `recovery-plan.md` for this and other limits of the plan. |
 | | An old disk that lacks a log, with a restart of all nodes, needs `recover` although every node is present (seen; nothing was lost). |
 | | Revoked servers at most coordinators' addresses win a dispute about revocations. A node logs `connection_refused` for every attempt of a peer: 76 lines a second beside two nodes of 0.3.0 (seen). |
 | | A resumed machine that is itself the controller was not tried. No recorded run moved a resolver boundary. |
@@ -58,10 +58,8 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | `recover` can print many identical lines about a copy of unknown age for one loss (seen). |
 | | With old logs of an earlier generation, `recover --without-logs` named at most one of six affected tenants, with its warning that the list may be incomplete (seen twice). |
 | | After `force-coordinators` on one of three machines, a log that never restarted can count as restarted, so `status` asks for `recover` (seen). `may_have_resumed_from_snapshot` probably counts a new node with a peer's view. |
-| | The forecast's trim check covers one generation, and assumes no trim after 1 s of silence. |
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
-| | If all logs of a generation are lost, a tenant that it created comes back as `recovered-<id>` (seen). |
 | | One corrupt read of `coordinator`, or of the only log's `manifest`, left a cluster of one replica unavailable for the 4 s of the test; a restart ended it (seen). |
 | | A commit proxy that lacks the view with a team's suspension might accept a write after `recover` has listed that team. |
 | | A log node that registers, gets a view of the old history and dies before a lossy recovery may never block its drain: `record_unseen_logs_and_coordinators` skips nodes with a record. |
