@@ -156,7 +156,8 @@ class HealthAssessment {
     if (!is_waiting || 2 * voter_count > coordinators.size()) return;
     add_problem(
         "The restarted coordinators cannot vote without those that are down; start them with their "
-        "disks, or if those are lost for good, run `cirruskv force-coordinators`");
+        "disks, or if those are lost for good, run `cirruskv recover --accept-data-loss`, or "
+        "choose the new coordinators with `cirruskv force-coordinators`");
   }
 
   void check_coordinator_count(uint32_t planned_count) {
