@@ -103,3 +103,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 
 - Without a controller, it lists only the nodes that the view names, so it omits storage nodes and spares. Every node watches the election, so the
   coordinators could list the addresses of their watchers.
+- "Recovering for" counts from the start of the current controller, and a blocked controller resigns every 20 s. `ControllerHost` could pass the
+  time at which its node last saw a commit.
+- `available` rests on one request to one random read version proxy, with a timeout of 1 s. That probably explains a report of unavailability
+  under load. It should ask several, and wait longer while the controller reports no recovery.
