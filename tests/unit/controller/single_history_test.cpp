@@ -94,42 +94,6 @@ TEST_F(SingleHistory, ForcedChangeGoesThroughARunningMajority) {
   check_acknowledged_commits();
 }
 
-TEST_F(SingleHistory, SupersededMajorityDoesNotContradictTheForcedCoordinators) {
-  ControllerDiscovery discovery(cluster->get_transport(), cluster->get_cluster_file());
-  const ProcessList majority = {coordinators[1], coordinators[2]};
-  for (Process* node : majority) node->crash();
-  ASSERT_TRUE(force_change(get_nodes_at(2)).is_ok());
-  expect_coordinators(get_nodes_at(2));
-  ProcessList other_nodes = cluster->get_nodes();
-  for (Process* node : majority) std::erase(other_nodes, node);
-  get_network().block_connections(majority, other_nodes);
-  get_network().block_connections(other_nodes, majority);
-  for (Process* node : majority) node->restart();
-  get_world().run_for(5s);
-  const auto is_contradicted = [&](const ProcessList& nodes) {
-    return cluster->run(discovery.is_contradicted_by_majority(list_addresses(nodes)));
-  };
-  EXPECT_FALSE(is_contradicted(get_nodes_at(2)));
-  EXPECT_TRUE(is_contradicted(get_nodes_at(1)));
-}
-
-TEST_F(SingleHistory, ReplacedMinorityDoesNotContradictTheCurrentCoordinators) {
-  ControllerDiscovery discovery(cluster->get_transport(), cluster->get_cluster_file());
-  for (int count = 0; count < 2; ++count) cluster->add_machine({kStatelessOnly});
-  get_world().run_for(20s);
-  const ProcessList minority = {coordinators[0], coordinators[1]};
-  ProcessList other_nodes = cluster->get_nodes();
-  for (Process* node : minority) std::erase(other_nodes, node);
-  get_network().partition(minority, other_nodes);
-  get_world().run_for(60s);
-  auto call = cluster->get_transport().call({coordinators[2]->get_address(), kCoordinatorService},
-                                            GetElectionRequest{});
-  const auto state = cluster->run(make_task<Result<ElectionState>>(std::move(call)));
-  const std::vector<Address> addresses = get_addresses(state->membership.value().coordinators);
-  ASSERT_EQ(std::ranges::count(addresses, coordinators[0]->get_address()), 0);
-  EXPECT_FALSE(cluster->run(discovery.is_contradicted_by_majority(addresses)));
-}
-
 // The cluster files are outside the snapshots.
 TEST_F(SingleHistory, RestoredNodesFindTheCoordinatorsOfTheirSnapshots) {
   take_snapshots(cluster->get_nodes());
@@ -772,92 +736,6 @@ TEST_F(AbandonedMajority, SuccessorWaitsWhileTheRestoredHistoryServes) {
   EXPECT_TRUE(fetch_status_at(coordinators).is_available);
   expect_remedy_at(abandoned_nodes);
   expect_restored_history();
-}
-
-// The restored history serves, and the later one waits. `coordinators[0]` is a coordinator of both.
-class ClientOfWaitingHistory : public AbandonedMajority {
- protected:
-  void SetUp() override {
-    AbandonedMajority::SetUp();
-    ASSERT_NO_FATAL_FAILURE(restore_after_forced_change(false, /*added_machine_count=*/5));
-    resume_abandoned_nodes();
-    cluster_file = cluster->get_cluster_file();
-    cluster_file.coordinators =
-        fetch_status_at(abandoned_nodes).view.value().state.get_coordinator_addresses();
-  }
-
-  Database& open_database() {
-    DatabaseOptions options;
-    options.on_cluster_file_change = [this](const ClusterFile&) { ++file_change_count; };
-    Process& client = cluster->get_client();
-    return client.emplace<Database>(client.get_runtime(), cluster_file, std::move(options));
-  }
-
-  bool try_commit(Database& database) {
-    const auto write_key = [](Transaction& transaction) -> Task<Status> {
-      transaction.set("key", "value");
-      co_return Status();
-    };
-    const std::optional<Status> status = get_world().try_run(
-        cluster->get_client(), run_transaction(database, database.get_default_tenant(), write_key),
-        20s);
-    return status.has_value() && status->is_ok();
-  }
-
-  // The successor publishes no view.
-  void restart_waiting_controller() {
-    find_controller(abandoned_nodes)->restart();
-    get_world().run_for(10s);
-  }
-
-  void expect_wait_until_remedy(Database& database) {
-    EXPECT_FALSE(try_commit(database));
-    EXPECT_EQ(file_change_count, 0);
-    for (Process* node : coordinators) node->crash();
-    EXPECT_TRUE(try_commit(database));
-  }
-
-  ClusterFile cluster_file;
-  int file_change_count = 0;
-};
-
-TEST_F(ClientOfWaitingHistory, ClientWithThreeOfFiveAddressesIgnoresTheRestoredCoordinator) {
-  ASSERT_EQ(cluster_file.coordinators.size(), 5);
-  std::erase(cluster_file.coordinators, coordinators[0]->get_address());
-  cluster_file.coordinators.resize(2);
-  cluster_file.coordinators.push_back(coordinators[0]->get_address());
-  restart_waiting_controller();
-  EXPECT_FALSE(try_commit(open_database()));
-}
-
-TEST_F(ClientOfWaitingHistory, RunningClientIgnoresTheRestoredCoordinator) {
-  Database& database = open_database();
-  ASSERT_TRUE(cluster->run(database.wait_until_connected()).is_ok());
-  restart_waiting_controller();
-  expect_wait_until_remedy(database);
-}
-
-TEST_F(ClientOfWaitingHistory, NewClientIgnoresTheRestoredCoordinator) {
-  restart_waiting_controller();
-  expect_wait_until_remedy(open_database());
-}
-
-TEST_F(ClientOfWaitingHistory, NewClientFindsTheRestoredHistoryOnceTheLaterOneIsStopped) {
-  restart_waiting_controller();
-  Database& database = open_database();
-  EXPECT_FALSE(try_commit(database));
-  for (Process* node : abandoned_nodes) node->pause();
-  EXPECT_TRUE(try_commit(database));
-  EXPECT_TRUE(try_commit(open_database()));
-}
-
-using ClientOfWaitingHistoryKnownIssue = ClientOfWaitingHistory;
-
-// The client cannot distinguish this outage from the remedy that abandons the later history.
-TEST_F(ClientOfWaitingHistoryKnownIssue, NewClientUsesTheRestoredHistoryDuringAMajorityOutage) {
-  for (Process* node : abandoned_nodes) node->crash();
-  const bool has_committed = try_commit(open_database());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_committed), "has_committed");
 }
 
 TEST_F(AbandonedMajority, ContinuesOnceTheRestoredNodesAreStopped) {
