@@ -102,10 +102,11 @@ TEST_F(ClientLimitsTest, SilentConnectionsOfManyHostsYieldToTheHandshakesOfOne) 
     sockets.push_back(
         *world_.run(process, process.get_runtime().get_network().connect(endpoint_.address)));
   }
-  std::vector<Call<Empty>> calls;
-  while (calls.size() < 8) calls.push_back(send_held_request(add_client(kFirstTenant), 1));
+  // All eight handshakes begin before the simulation continues.
+  std::vector<Call<Bytes>> calls;
+  while (calls.size() < 8) calls.push_back(add_client(kFirstTenant).call(endpoint_, EchoRequest{}));
   run_for_a_second();
-  EXPECT_EQ(server_->held_responders.size(), calls.size());
+  for (Call<Bytes>& call : calls) EXPECT_TRUE(call.is_ready() && call.take_result().is_ok());
 }
 
 TEST_F(ClientLimitsTest, RequestsOfClosedConnectionsCountAgainstTheirTenant) {
