@@ -22,5 +22,6 @@
 - **Fix:** `start_detached_thread` creates the thread detached, and `BlockingJobPool` reuses lookup threads. `cirruskv` prints a
   backtrace on a fatal signal. The simulator does not, because a seed replays in a debugger.
 - **Wrong guesses:** mimalloc 2.0.9 with short-lived threads (first row). A model's review of `LocationCache`, `StorageReader`,
-  `ReadAdmission` and the futures found no lifetime error; replica sets are never freed.
+  `ReadAdmission` and the futures found no lifetime error; replica sets are never freed. Six clients with TLS and a library built with
+  AddressSanitizer and UndefinedBehaviorSanitizer reported nothing in 225,092 commits, during 21 drains and 71 shard moves.
 - **Test:** `test_library_detaches_no_running_thread` replaces `pthread_detach` with `abort`.

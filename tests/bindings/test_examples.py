@@ -127,6 +127,6 @@ def test_example_runs_as_a_program(client_environment, program, expected_output)
 
 def test_python_program_in_the_docs_runs(client_environment):
     page = (REPOSITORY / "docs" / "client.md").read_text()
-    program = page.split("```python\n")[1].split("```")[0]
+    program = page.split("```python\n")[2].split("```")[0]
     command = [sys.executable, "-c", program]
     assert subprocess.check_output(command, env=client_environment, text=True) == "True\n"

@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 import pytest
+from harness import REPOSITORY
 
 TRANSACTIONS = """
 import threading
@@ -33,13 +34,14 @@ def get_points(limit):
     tr = database.create_transaction()
     return tr.get_range_split_points(b"a", b"z", 10**6, limit).wait()
 
-while len(get_points(-1)) < 6:
-    time.sleep(0.1)
-for limit in range(3):
-    points = get_points(limit)
-    assert len(points) == limit + 2 and points == sorted(set(points)), points
-    assert (points[0], points[-1]) == (b"a", b"z")
-assert len(get_points(2**31 - 1)) >= 6
+# Each call is a new estimate, which may lack the latest writes. No call may exceed its limit.
+for limit in (-1, 0, 1, 2, 2**31 - 1):
+    points = []
+    while len(points) < (limit + 2 if 0 <= limit <= 2 else 6):
+        time.sleep(0.1)
+        points = get_points(limit)
+        assert limit < 0 or len(points) <= limit + 2, points
+        assert points == sorted(set(points)) and (points[0], points[-1]) == (b"a", b"z"), points
 """
 
 CHANGE_DATA_CAPTURE = """
@@ -75,6 +77,13 @@ def test_transactions_use_the_tenant_of_the_environment(run_program, tenant, api
     tenant[b"input"] = b"value"
     run_program(TRANSACTIONS, api_version)
     assert tenant[b"output"] == b"value" + b"+" * 8
+
+
+def test_first_program_in_the_docs_runs(binding_directory, client_environment):
+    page = (REPOSITORY / "docs" / "client.md").read_text()
+    command = [sys.executable, "-c", page.split("```python\n")[1].split("```")[0]]
+    environment = client_environment | {"PYTHONPATH": str(binding_directory)}
+    assert subprocess.check_output(command, env=environment, text=True) == "True\n"
 
 
 def test_split_points_obey_their_limit(run_program):
