@@ -10,8 +10,6 @@ namespace cirrus {
 // Creates or atomically replaces a file that an operator manages and several processes may write.
 // Follows symbolic links, and keeps the file's mode, and its owner and group where permitted.
 // A writable file that no rename can replace is overwritten, and may briefly end in empty lines.
-// A new file takes those attributes from `template_path`, if that exists.
-Status replace_shared_file(const std::string& path, BytesView content,
-                           const std::string& template_path = {});
+Status replace_shared_file(const std::string& path, BytesView content);
 
 }  // namespace cirrus

@@ -18,11 +18,10 @@ class DrainAfterRestore : public ClusterFixture {
     }
   }
 
-  void restore_snapshots(std::optional<IncarnationId> restore_id = std::nullopt) {
+  void restore_snapshots() {
     for (Process* other : cluster->get_nodes()) other->crash();
     for (const auto& [other, snapshot] : snapshots) {
       other->restore_disk(snapshot);
-      if (restore_id) EXPECT_TRUE(cluster->mark_restored(*other, *restore_id).is_ok());
       other->restart();
     }
   }
@@ -284,7 +283,7 @@ TEST_F(DrainAfterRestore, DeadNodeThatJoinedAfterTheSnapshotsPreventsTheApproval
   ASSERT_TRUE(cluster->set_value("key", Bytes(kLostValue)).is_ok());
   get_world().run_for(60s);
   ASSERT_TRUE(has_role(late_node, RoleKind::storage));
-  restore_snapshots(/*restore_id=*/1);
+  restore_snapshots();
   get_world().run_for(30s);
   const auto restored_value = cluster->get_value("key");
   ASSERT_TRUE(restored_value.is_ok());
@@ -325,7 +324,7 @@ TEST(RepeatedDrain, SelectsARecordedNodeOnlyIfNoOtherMayHaveItsAddress) {
     EXPECT_EQ(count_selected(), 0U) << listed_node.id;
   }
   status.nodes.clear();
-  state.history.lineage.begin_incarnation(1, IncarnationCause::restore);
+  state.history.branch_version = kUnprovenJump;
   EXPECT_EQ(count_selected(), 0U);
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/history_fork.h"
+
 namespace cirrus::controller {
 namespace {
 
