@@ -8,9 +8,11 @@ Each file records one design decision: the problem, the options with their measu
 - [Coordinators and the election](coordinators.md)
 - [Failure detection](failure-detection.md)
 - [Identity of nodes and clusters](identity.md)
+- [Only an operator begins a history](incarnations.md)
 - [Recovering from old disks](lost-history.md)
 - [Placement under bad links and slow machines](placement.md)
 - [Recovery](recovery.md)
+- [One recovery plan](recovery-plan.md)
 - [Views under partial network faults](view-distribution.md)
 
 ## Commit path
@@ -53,7 +55,6 @@ Each file records one design decision: the problem, the options with their measu
 ## Clients and network
 
 - [The cost of the C ABI](client-c-abi.md)
-- [A client library for any distribution](portable-client.md)
 - [Limits on the clients of a node](client-limits.md)
 - [Options and futures of the C ABI](client-options-and-futures.md)
 - [Which replica a read goes to](client-replica-choice.md)
@@ -84,6 +85,15 @@ Each file records one design decision: the problem, the options with their measu
 - [Restored checks](restored-checks.md)
 - [Simulator design](simulator.md)
 - [How the workloads check their answers](workload-checks.md)
+
+## Further decisions
+
+- [Commits above a storage quota](commits-above-a-storage-quota.md)
+- [A client library for any distribution](portable-client.md)
+- [One state for a storage replica](replica-lifecycle.md)
+- [A resumed log loses no commit](resumed-logs.md)
+- [An isolated node asks for access to its data directory](revocation-lease.md)
+- [All nodes restart together for 0.4.0](upgrade-to-0.4.0.md)
 
 ## Early bugs, by component
 

@@ -21,3 +21,9 @@ change has the same disks as an old majority behind a partition. A clean restart
 | What is an unannounced restore? | A node of the same incarnation has a timeline that the register lacks. The cluster waits for an operator. |
 | Do versions still jump? | Yes, so that none repeats after a restore that nobody detects. `Timeline::recovery_kind` states what the size used to imply. |
 | Do epochs remain? | Only as the order of register values and memberships, which clients of 0.3.0 need. An incarnation that a Paxos write carries may never be chosen, so the lineage cannot order values. |
+
+## State: reverted
+
+Only the types are in the tree. 13d12f34 (`mark-restored`, the fences of nodes and clients) and b51503df (the register and the controller) hold the
+implementation, and ab7cf4ca reverts both. Merged with the backup role, they registered service 28 twice, so no node started. No time remained to run
+the whole suite after a fix. To continue: revert ab7cf4ca, give one service another id, format `partial_restore_test.cpp`, and run every test.

@@ -196,7 +196,7 @@ struct ClusterState {
   std::vector<NodeInfo> drained_node_locations;
   std::optional<TeamSuspension> team_suspension;
   std::optional<StoredRecoveryPlan> recovery_plan;  // The last one that an operator has accepted.
-  // The start version of the last forced recovery that had `accepted_losses`. Its salvage may have
+  // The start version of the last forced recovery that had a loss of ranges. Its salvage may have
   // lost any earlier commit.
   Version accepted_loss_version = 0;
   // The coordinators of a forked history for which the last generation has been stopped.

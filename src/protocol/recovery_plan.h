@@ -33,8 +33,11 @@ struct StoredRecoveryPlan {
   // The start version of the last forced recovery that was applied before the acceptance. No
   // transaction has committed between a later forced recovery and the acceptance.
   Version base_version = 0;
+  // Whether an accepted loss covers key ranges. Otherwise only commits after the recovery version
+  // are lost, and a client that has seen none of them continues.
+  bool has_range_loss = false;
   CIRRUS_STORED_FIELDS((1, state), (2, id), (3, accepted_losses), (4, blocked_teams),
-                       (5, newest_version), (6, base_version));
+                       (5, newest_version), (6, base_version), (15, has_range_loss));
 
   friend bool operator==(const StoredRecoveryPlan&, const StoredRecoveryPlan&) = default;
 };

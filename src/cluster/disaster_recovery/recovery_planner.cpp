@@ -334,6 +334,7 @@ Result<StoredRecoveryPlan> accept_recovery_plan(const RecoveryPlan& plan,
     if (loss.acceptance == LossAcceptance::implied) continue;
     if (loss.is_accepted_by(ids)) {
       stored.accepted_losses.push_back(loss.id);
+      if (!loss.parts.empty()) stored.has_range_loss = true;
     } else {
       stored.blocked_teams.push_back(loss.team);
     }

@@ -155,7 +155,7 @@ void append_timeline(ClusterState& state, const Generation& generation, Recovery
           group.last_surviving_version.value_or(timeline.fork_version));
     }
     history.forced_timeline = timeline;
-    if (state.recovery_plan.has_value() && !state.recovery_plan->accepted_losses.empty())
+    if (state.recovery_plan.has_value() && state.recovery_plan->has_range_loss)
       state.accepted_loss_version = generation.start_version;
   }
   history.timelines.push_back(std::move(timeline));
