@@ -33,8 +33,10 @@ struct StoredRecoveryPlan {
   // The start version of the last forced recovery that was applied before the acceptance. No
   // transaction has committed between a later forced recovery and the acceptance.
   Version base_version = 0;
+  // The damaged copies that may replace themselves by their readable rows.
+  std::vector<uint64_t> scan_ids;
   CIRRUS_STORED_FIELDS((1, state), (2, id), (3, accepted_losses), (4, blocked_teams),
-                       (5, newest_version), (6, base_version));
+                       (5, newest_version), (6, base_version), (10, scan_ids));
 
   friend bool operator==(const StoredRecoveryPlan&, const StoredRecoveryPlan&) = default;
 };

@@ -76,6 +76,7 @@ class LogDamage : public LogFixture {
 
   void retire_generation() {
     publish_generation(recruit_generation({{3}}, last_version_, last_version_));
+    world_.run_for(1s);  // The metadata followers pass the old generation, which has no snapshot.
     view_.state.generations = {get_generation()};
     publish_view();
   }
@@ -228,12 +229,12 @@ TEST_F(LogDamage, TrimNeedsNoFreeSpace) {
 }
 
 TEST_F(LogDamage, LogWithoutManifestServesItsFramesUntilItRetires) {
+  follow_metadata();
   publish_generation(recruit_generation({{0}}));
   commit_records(20);
   get_image().remove(nodes_[0].list_files("manifest").at(0));
   EXPECT_TRUE(is_damaged_after_restart());
   expect_complete_stream(start_reader(kStream, 0), kStream);
-  // The fixture has no storage to confirm a retirement that the restarted process has missed.
   publish_view();
   retire_generation();
   world_.run_for(1s);
