@@ -27,3 +27,4 @@ No independent model has yet tried to break any of the changes below.
   before, `IncompleteTeam*` needs a second `recover`, and the staggered restores count only range losses; these may be weaker. The tests of a sole running
   log gained a witness. Two tests of exit handlers expect success instead of 10310, and two OpenSSL fork tests became one.
 - Repeated `drain` and `drain --undo` without faults logged four `storage_diverged` warnings, which nobody examined. The audit passed.
+- 3345a529 has fixes for the last three losses in the README. It needs new golden bytes, clang-tidy and all tests, and its longer wait in `LogDamage` needs a review.
