@@ -28,3 +28,11 @@ No independent model has yet tried to break any of the changes below.
   log gained a witness. Two tests of exit handlers expect success instead of 10310, and two OpenSSL fork tests became one.
 - Repeated `drain` and `drain --undo` without faults logged four `storage_diverged` warnings, which nobody examined. The audit passed.
 - 3345a529 has fixes for the last three losses in the README. It needs new golden bytes, clang-tidy and all tests, and its longer wait in `LogDamage` needs a review.
+- **Possible loss:** in the fixture `RestoreWithWitness`, `recover` lost a commit that the restored logs held. It was seen before 1496ccb9, and not rechecked.
+- Seed 940005835 still fails. Seed 400 failed in one run at 25c2efc3, where `recover` required the acceptance of a loss; it is not diagnosed.
+- After `force-coordinators`, a sole log still decides a recovery. The three misreports of `status` are open.
+- The reverted incarnations have further gaps: staggered restores are untested, `Operations.DelayedUndrainDoesNotUndoALaterDrain` failed, a new client
+  without the `.incarnation` file has less protection than in 0.3.0, and the replacements of five `ClientOfWaitingHistory*` tests are weaker.
+- A backup cannot replace a lost cluster, and an interrupted restore starts again. Backups have no golden bytes, seeded bugs or alert. The new `make run` has not been run.
+- No run of the real 0.3.0 client against the new servers is on record, nor a review of the tests that went with the code for 0.2.0.
+- The full CI has not passed on this code. Its 2,107 unit tests and seeds 1 to 100 pass.
