@@ -105,3 +105,4 @@ Each file records one design decision: the problem, the options with their measu
 - [Liveness bugs in retirement and repair](bugs-liveness-repair.md)
 - [Bugs in the log and the storage engines](bugs-log.md)
 - [Bugs found in the storage role](bugs-storage.md)
+- [Backup and restore](backup.md)
