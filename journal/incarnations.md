@@ -22,8 +22,39 @@ change has the same disks as an old majority behind a partition. A clean restart
 | Do versions still jump? | Yes, so that none repeats after a restore that nobody detects. `Timeline::recovery_kind` states what the size used to imply. |
 | Do epochs remain? | Only as the order of register values and memberships, which clients of 0.3.0 need. An incarnation that a Paxos write carries may never be chosen, so the lineage cannot order values. |
 
-## State: reverted
+## Options
 
-Only the types are in the tree. 13d12f34 (`mark-restored`, the fences of nodes and clients) and b51503df (the register and the controller) hold the
-implementation, and ab7cf4ca reverts both. Merged with the backup role, they registered service 28 twice, so no node started. No time remained to run
-the whole suite after a fix. To continue: revert ab7cf4ca, give one service another id, format `partial_restore_test.cpp`, and run every test.
+These were rejected by reasoning, so they have no numbers.
+
+| Option | Why not |
+|---|---|
+| Refuse the node of a fork, and keep serving | Two histories with a majority each would both serve, and the running one would win by being first. |
+| End the wait when that node stops | A crash or a partition would then choose the history, as the 2 s timeout of 0.3.0 did. |
+| Record every later node in the register | Removed coordinators on old disks can claim an outdated register. Their write would give it the newest stamp. |
+| Let `force-coordinators` skip a state whose logs are absent | That was an inferred restore. Marks now exclude the later disks, and `recover` reads earlier logs. |
+| Reset the coordinator's value to the stored view when marking | A snapshot can hold a chosen generation that no view has stored yet. |
+
+## What the tests found
+
+| Finding | Change |
+|---|---|
+| One more random draw at creation failed `RestoreWithRunningNode/3`. A restored node took a view before the controller had noticed that its logs were gone. The first fix covered registrations only, but the view came through a relay. | A node that has missed the generation gets its view only after one of its logs has reported again. |
+| After a forced change to the same coordinators, the old controller served on, and the incarnation stayed pending. | A controller ends its generation when a coordinator reports the stamp of a later ballot. |
+| Of two majorities with a common coordinator, only one stopped. The other had replaced that coordinator before it informed it, and later took the refusal for a lost ballot. | A controller informs absent members even after their replacement, and examines every one that refuses. |
+| A restored coordinator that first runs without a mark adopts the later state from a running peer, and a later mark keeps that state. | None: restore the snapshots again, and mark them before the first start. |
+
+## Replaced tests
+
+The former tests required that the cluster choose the restored history by itself.
+
+| Former | Now |
+|---|---|
+| `AbandonedBranch.*`, `AbandonedEpoch.*`, `AbandonedReplacement.*`, `SingleHistory.*Abandoned*` | `SupersededHistory.*` with marks, and `UnannouncedRestore.*` without |
+| `AbandonedMajority.*`, `ForkWait.*` | `AnnouncedRestore.ReturningMajority*`, `UnannouncedRestore.ForkOutlasts*` and `LaterMajorityStops*` |
+| `AdoptionMajority.*`, `UnpublishedValue.*`, `ForkFromAnUnpublishedGeneration*` | The majority rules are gone. `CoordinatorsAcceptNoValueOfTheOtherHistory` and `RestartedCoordinatorsRefuseAnUnpublishedGeneration` |
+| `RestoreKnownIssue.*`, `StatusNamesTheRefusedStatelessNodes*` | `PartialRestore.MarksReturn*` and `RestoreWithoutTheStatelessNodes*` |
+
+## Left open
+
+- The numbers of tenants still show a lossy recovery by the size of their gap (`Metadata::get_fork_tenant_numbers`).
+- A later node that the cluster meets before it has served stops the recovery only until that node has stopped and the controller has changed.

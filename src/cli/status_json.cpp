@@ -110,6 +110,13 @@ void add_view(const ClusterView& view, Json& json) {
                          {"resolver", view.transaction_roles.resolvers.size()},
                          {"log_group", view.get_generation().log_groups.size()}};
   json["retained_generation_count"] = view.state.generations.size();
+  json["incarnations"] = Json::array();
+  for (const Incarnation& incarnation : view.state.history.lineage.incarnations) {
+    json["incarnations"].push_back({{"id", fmt::format("{:016x}", incarnation.id)},
+                                    {"parent_id", fmt::format("{:016x}", incarnation.parent_id)},
+                                    {"cause", get_cause_name(incarnation.cause)},
+                                    {"fork_version", incarnation.fork_version.value_or(0)}});
+  }
   json["log_space_low"] = view.is_log_space_low;
   for (const NodeInfo& node : view.state.coordinators) {
     json["coordinators"].push_back(node.address.to_string());

@@ -47,6 +47,12 @@ std::string format_summary(const ClusterStatus& status) {
     const size_t coordinator_count = view.state.coordinators.size();
     text += fmt::format("Quorum      coordinators {}, of which {} may fail\n", coordinator_count,
                         (coordinator_count - 1) / 2);
+    const std::vector<Incarnation>& incarnations = view.state.history.lineage.incarnations;
+    if (!incarnations.empty() && incarnations.back().cause != IncarnationCause::creation) {
+      const Incarnation& last = incarnations.back();
+      text += fmt::format("Incarnation {:016x} ({}), forked at version {}\n", last.id,
+                          get_cause_name(last.cause), last.fork_version.value_or(0));
+    }
   }
   if (!status.controller) return text;
   uint64_t shard_count = 0;

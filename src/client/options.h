@@ -44,7 +44,8 @@ struct DatabaseOptions {
   // The tenant of a transaction that names none. If empty: the credential's, or else "default".
   Bytes default_tenant_name;
 
-  // Called with each new coordinator set, so that the owner can rewrite its cluster file.
+  // Called with each new coordinator set or incarnation, so that the owner can rewrite its cluster
+  // file.
   std::function<void(const ClusterFile&)> on_cluster_file_change;
   // Reads the cluster file again. Called on the event loop while no node sends a view.
   std::function<Result<ClusterFile>()> reload_cluster_file;

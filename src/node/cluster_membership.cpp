@@ -61,6 +61,7 @@ Task<Error> ClusterMembership::follow_coordinators() {
     const uint64_t instance_id = tally.get_confirmed_instance_id();
     const std::optional<Membership>& membership = tally.get_confirmed_membership();
     if (membership.has_value() && membership->instance_id == instance_id) {
+      adopt_restore_id(*membership);
       coordinator_.observe_membership(*membership);
       update_cluster_file(*membership);
     }
@@ -75,6 +76,18 @@ Task<Error> ClusterMembership::follow_coordinators() {
 void ClusterMembership::add_coordinator_contacts(const ClusterState& state) {
   if (elector_.get_tally().find_majority_nominee().has_value()) return;
   for (const NodeInfo& node : state.coordinators) elector_.add_contact(node.address);
+}
+
+// A node without a view has no mark, and must not connect marked nodes with unmarked ones.
+void ClusterMembership::adopt_restore_id(const Membership& membership) {
+  if (identity_.published_value.has_value()) return;
+  for (const NodeInfo& node : membership.coordinators) {
+    const std::optional<uint64_t> restore_id =
+        context_.transport.find_peer_restore_id(node.address);
+    if (restore_id.has_value() && elector_.get_tally().has_announced(node.address, membership)) {
+      return context_.transport.bind_to_restore(*restore_id);
+    }
+  }
 }
 
 Task<> ClusterMembership::join_instance(uint64_t instance_id) {
@@ -209,6 +222,14 @@ void ClusterMembership::apply_view(const ClusterView& view) {
   if (!identity_.published_value || identity_.published_value->stamp < view.register_stamp ||
       have_histories_forked(identity_.published_value->state.history, view.state.history)) {
     identity_.published_value = get_published_value(view);
+  }
+  const Lineage& lineage = identity_.published_value->state.history.lineage;
+  context_.transport.bind_to_restore(lineage.get_restore_id());
+  const ClusterIncarnation incarnation{identity_.instance_id, lineage.get_id()};
+  if (!lineage.is_pending() &&
+      std::exchange(cluster_file_.incarnation, incarnation) != incarnation &&
+      options_.on_cluster_file_change) {
+    options_.on_cluster_file_change(cluster_file_);
   }
   const ClusterConfiguration& configuration = view.state.configuration;
   identity_.is_retired = configuration.is_retired(identity_.node_id) ||

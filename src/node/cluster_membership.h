@@ -31,6 +31,7 @@ class ClusterMembership {
   void add_coordinator_contacts(const ClusterState& state);
 
  private:
+  void adopt_restore_id(const Membership& membership);
   Task<> join_instance(uint64_t instance_id);
   Status check_cluster() const;
   void update_cluster_file(const Membership& membership);

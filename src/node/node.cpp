@@ -9,6 +9,8 @@
 #include "node/cluster_membership.h"
 #include "node/controller_host.h"
 #include "node/controller_session.h"
+#include "node/fenced_node.h"
+#include "node/incarnation_exchange.h"
 #include "node/lease_enforcer.h"
 #include "node/monitoring.h"
 #include "node/peer_relay.h"
@@ -70,7 +72,8 @@ class Node {
         service_(transport, kNodeService),
         tasks_(transport.get_runtime().get_scheduler()) {}
 
-  Task<Error> run(NodeIdentity identity, bool is_new_node) {
+  // Returns a fence, or the error for which the node cannot run.
+  Task<Result<NodeFence>> run(NodeIdentity identity, bool is_new_node) {
     address_check_.add_handlers(service_);
     if (identity.previous_address.has_value()) {
       const Status status =
@@ -102,10 +105,16 @@ class Node {
     service_.add_handler(this, &Node::handle_list_known_generations);
     CIRRUS_CO_RETURN_IF_ERROR(start_monitoring());
 
+    const IncarnationExchange exchange(context_.transport, info_, membership_->get_identity());
     std::optional<Error> error;
+    std::optional<NodeFence> fence;
     co_await race(store_result(membership_->follow_coordinators(), error),
-                  store_result(serve_roles(), error), serve_shutdown());
-    co_return *error;
+                  store_result(serve_roles(), error), serve_shutdown(),
+                  store_result(make_task<NodeFence>(exchange.wait_for_fence()), fence));
+    if (fence.has_value()) co_return *fence;
+    if (error->code != ErrorCode::history_diverged) co_return *error;
+    const std::set<Address>& coordinators = elector_.get_tally().get_contacts();
+    co_return NodeFence{error->message, {coordinators.begin(), coordinators.end()}};
   }
 
  private:
@@ -394,8 +403,17 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   runtime.log(Severity::info, "node_started", "node {:x} at {} in zone {}", identity.node_id,
               options.public_address.to_string(), options.zone);
   transport.bind_to_instance(identity.instance_id);
-  node::Node node(transport, options, identity, disk->space);
-  co_return co_await node.run(identity, is_new);
+  if (identity.published_value.has_value()) {
+    transport.bind_to_restore(identity.published_value->state.history.lineage.get_restore_id());
+  }
+  std::optional<NodeFence> fence = identity.fence;
+  if (!fence.has_value()) {
+    node::Node node(transport, options, identity, disk->space);
+    Result<NodeFence> result = co_await node.run(identity, is_new);
+    CIRRUS_CO_RETURN_IF_ERROR(result);
+    fence = *std::move(result);
+  }
+  co_return co_await node::run_fenced_node(transport, options, *std::move(fence));
 }
 
 }  // namespace cirrus

@@ -159,6 +159,24 @@ Result<NodeIdentity> move_identity(FileSystem& file_system, const Address& addre
   return identity;
 }
 
+Result<NodeIdentity> read_identity(FileSystem& file_system) {
+  const Result<std::vector<NodeIdentity>> copies = read_intact_copies(file_system);
+  CIRRUS_RETURN_IF_ERROR(copies);
+  if (!copies->empty()) return copies->front();
+  return make_error(ErrorCode::invalid_argument,
+                    "{} is not a node's data directory: it has no intact identity file",
+                    file_system.get_root_path());
+}
+
+Result<NodeIdentity> fence_identity(FileSystem& file_system, const NodeFence& fence) {
+  Result<NodeIdentity> identity = read_identity(file_system);
+  CIRRUS_RETURN_IF_ERROR(identity);
+  if (std::exchange(identity->fence, fence) != fence) {
+    CIRRUS_RETURN_IF_ERROR(store_identity(file_system, *identity));
+  }
+  return identity;
+}
+
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity) {
   for (const char* name : kIdentityFileNames) {
     CIRRUS_RETURN_IF_ERROR(write_record_file(file_system, name, identity));

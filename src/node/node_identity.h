@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/coordinator_messages.h"
+#include "protocol/fence_messages.h"
 #include "runtime/file_system.h"
 
 namespace cirrus::node {
@@ -37,9 +38,11 @@ struct NodeIdentity {
   // From the end of the node's drain until an undo. A controller of 0.2.0 drops that state from the
   // register.
   bool is_retired = false;
+  std::optional<NodeFence> fence;  // Only mark_restored() lifts it.
   CIRRUS_STORED_FIELDS((1, cluster_id), (2, node_id), (3, instance_id), (4, newest_generation),
                        (5, revoked_credentials), (6, address), (7, move_count),
-                       (8, previous_address), (9, published_value), (10, zone), (15, is_retired));
+                       (8, previous_address), (9, published_value), (10, zone), (15, is_retired),
+                       (20, fence));
 
   friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
 };
@@ -64,6 +67,12 @@ Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string&
 // Lets the directory run at `address`, and makes the cluster refuse its earlier copies once it has
 // done so. Returns the new identity.
 Result<NodeIdentity> move_identity(FileSystem& file_system, const Address& address);
+
+// Fails with invalid_argument if the directory has no intact identity.
+Result<NodeIdentity> read_identity(FileSystem& file_system);
+
+// Stores `fence` unless the identity has it already, and returns the new identity.
+Result<NodeIdentity> fence_identity(FileSystem& file_system, const NodeFence& fence);
 
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity);
 

@@ -13,8 +13,6 @@
 namespace cirrus::node {
 namespace {
 
-constexpr rpc::ServiceId kFirstRandomServiceId = 256;
-
 bool is_recruited_kind(RoleKind kind) {
   return kind == RoleKind::sequencer || kind == RoleKind::commit_proxy ||
          kind == RoleKind::resolver;
@@ -53,7 +51,7 @@ Status RoleHost::recruit_role(const RecruitRoleRequest& request) {
     return make_error(ErrorCode::unknown_service, "node {:x} has been replaced by node {:x}",
                       instance.node.id, context_.node.id);
   }
-  if (!is_recruited_kind(kind) || instance.service < kFirstRandomServiceId) {
+  if (!is_recruited_kind(kind) || instance.service < rpc::kFirstRandomServiceId) {
     return make_error(ErrorCode::invalid_argument, "cannot recruit a {} as service {:x}",
                       get_role_name(kind), instance.service);
   }

@@ -10,8 +10,6 @@
 
 namespace cirrus {
 
-inline constexpr rpc::ServiceId kBackupService = 40;
-
 // Every version from `earliest_version` through `latest_version` can be restored.
 struct RestorableWindow {
   Version earliest_version = 0;

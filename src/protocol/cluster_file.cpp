@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <filesystem>
 
+#include "protocol/incarnation.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/shared_file.h"
 
@@ -33,6 +35,28 @@ bool is_valid_cluster_id(std::string_view id) {
 
 Error add_path(const std::string& path, const Error& error) {
   return make_error(ErrorCode::invalid_cluster_file, "cluster file {}: {}", path, error.message);
+}
+
+std::string get_incarnation_path(const std::string& path) { return path + ".incarnation"; }
+
+Result<ClusterIncarnation> read_incarnation_file(const std::string& path) {
+  constexpr size_t kMaxFileBytes = 256;
+  const Result<std::unique_ptr<File>> file = open_posix_file_for_reading(path);
+  if (file.has_error(ErrorCode::file_not_found)) return ClusterIncarnation{};
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Result<Bytes> content = (*file)->read(0, kMaxFileBytes);
+  CIRRUS_RETURN_IF_ERROR(content);
+  const std::vector<std::string> words =
+      split_and_trim(boost::erase_first_copy(*content, kByteOrderMark), ":");
+  if (words.empty()) return ClusterIncarnation{};
+  const std::optional<uint64_t> instance_id = parse_hexadecimal_id(words.front());
+  const std::optional<uint64_t> incarnation_id = parse_hexadecimal_id(words.back());
+  if (words.size() != 2 || !instance_id.has_value() || !incarnation_id.has_value()) {
+    return Error{ErrorCode::invalid_cluster_file,
+                 "expected two hexadecimal ids, INSTANCE:INCARNATION; delete this file to accept "
+                 "any incarnation"};
+  }
+  return ClusterIncarnation{*instance_id, *incarnation_id};
 }
 
 }  // namespace
@@ -84,7 +108,16 @@ Result<ClusterFile> read_cluster_file(const std::string& path) {
   }
   Result<ClusterFile> cluster_file = parse_cluster_file(*text);
   if (!cluster_file.is_ok()) return add_path(path, cluster_file.get_error());
+  const Result<ClusterIncarnation> incarnation = read_incarnation_file(get_incarnation_path(path));
+  if (!incarnation.is_ok()) return add_path(get_incarnation_path(path), incarnation.get_error());
+  cluster_file->incarnation = *incarnation;
   return cluster_file;
+}
+
+Status write_incarnation_file(const std::string& path, const ClusterIncarnation& incarnation) {
+  return replace_shared_file(
+      get_incarnation_path(path),
+      fmt::format("{:x}:{:x}\n", incarnation.instance_id, incarnation.incarnation_id), path);
 }
 
 Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file) {

@@ -8,10 +8,20 @@
 
 namespace cirrus {
 
+// The incarnation to which a cluster file last led. Its clients use only that one and descendants.
+struct ClusterIncarnation {
+  uint64_t instance_id = 0;  // 0 if none is known.
+  uint64_t incarnation_id = 0;
+
+  friend bool operator==(const ClusterIncarnation&, const ClusterIncarnation&) = default;
+};
+
 // What a process needs to find its cluster. The text form is `ID@HOST:PORT,HOST:PORT,...`.
 struct ClusterFile {
   std::string cluster_id;
   std::vector<Address> coordinators;
+  // Clients of release 0.3.0 accept no further field, so the file PATH.incarnation holds it.
+  ClusterIncarnation incarnation;
 
   std::string to_string() const;
 
@@ -25,7 +35,10 @@ Result<ClusterFile> parse_cluster_file(std::string_view text);
 // Blocking access to the operating system's files, for process entry points.
 Result<ClusterFile> read_cluster_file(const std::string& path);
 
-// Replaces the content atomically, and keeps the permissions and any symbolic link.
+// Writes PATH.incarnation beside the cluster file at `path`, and gives it the same permissions.
+Status write_incarnation_file(const std::string& path, const ClusterIncarnation& incarnation);
+
+// Replaces the text form atomically, and keeps the permissions and any symbolic link.
 Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file);
 
 }  // namespace cirrus

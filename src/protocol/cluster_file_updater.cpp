@@ -5,11 +5,13 @@
 namespace cirrus {
 
 ClusterFileUpdater::ClusterFileUpdater(std::string path, const ClusterFile& content)
-    : path_(std::move(path)) {
+    : path_(std::move(path)), content_(content) {
   record_content(content);
 }
 
 void ClusterFileUpdater::record_content(const ClusterFile& content) {
+  is_incarnation_new_ |= content.incarnation != content_.incarnation;
+  are_coordinators_new_ |= content.coordinators != content_.coordinators;
   content_ = content;
   recorded_coordinators_.insert(content.coordinators.begin(), content.coordinators.end());
 }
@@ -17,7 +19,6 @@ void ClusterFileUpdater::record_content(const ClusterFile& content) {
 Status ClusterFileUpdater::write_file() const {
   const Result<ClusterFile> stored = read_cluster_file(path_);
   if (stored.is_ok()) {
-    if (stored->to_string() == content_.to_string()) return {};
     const bool has_recorded_coordinator = std::ranges::any_of(
         stored->coordinators,
         [&](const Address& address) { return recorded_coordinators_.contains(address); });
@@ -26,7 +27,12 @@ Status ClusterFileUpdater::write_file() const {
                         stored->to_string());
     }
   }
-  return write_cluster_file(path_, content_);
+  // In a read-only directory the cluster file may still be writable, and only this write fails.
+  if (is_incarnation_new_ && stored.is_ok() && stored->incarnation != content_.incarnation) {
+    std::ignore = write_incarnation_file(path_, content_.incarnation);
+  }
+  if (stored.is_ok() && stored->to_string() == content_.to_string()) return {};
+  return are_coordinators_new_ ? write_cluster_file(path_, content_) : Status();
 }
 
 }  // namespace cirrus

@@ -19,6 +19,9 @@ class ClusterFileUpdater {
  private:
   std::string path_;
   ClusterFile content_;
+  // A part that this process has only read from a file is never written back.
+  bool is_incarnation_new_ = false;
+  bool are_coordinators_new_ = false;
   std::set<Address> recorded_coordinators_;
 };
 

@@ -15,4 +15,14 @@ Version ClusterState::subtract_service_versions(Version version, Version span) c
   return std::max<Version>(result, 0);
 }
 
+std::vector<Address> list_coordinators_and_logs(const ClusterState& state) {
+  std::vector<Address> addresses = state.get_coordinator_addresses();
+  for (const Generation& generation : state.generations) {
+    for (const LogGroup& group : generation.log_groups) {
+      for (const RoleInstance& log : group.replicas) addresses.push_back(log.node.address);
+    }
+  }
+  return addresses;
+}
+
 }  // namespace cirrus

@@ -89,11 +89,13 @@ struct ClusterConfiguration {
   // The unfinished drains. A node that appears in one is drained too.
   std::vector<DrainTarget> drain_targets;
   std::vector<ConfigurationChange> recent_changes;  // Oldest first.
+  // Every later generation starts above this version, by a lossless jump. It never decreases.
+  Version min_version = 0;
   CIRRUS_STORED_FIELDS((1, replica_count), (2, commit_proxy_count), (3, read_version_proxy_count),
                        (4, resolver_count), (5, log_group_count), (6, spare_storage_count),
                        (7, drained_nodes), (8, revoked_credentials), (9, version),
                        (12, maintenance), (13, retired_nodes), (14, drain_targets),
-                       (15, recent_changes));
+                       (15, recent_changes), (20, min_version));
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();
@@ -199,7 +201,7 @@ struct ClusterState {
   // The start version of the last forced recovery that had a loss of ranges. Its salvage may have
   // lost any earlier commit.
   Version accepted_loss_version = 0;
-  // The coordinators of a forked history for which the last generation has been stopped.
+  // Nodes of a forked history. No generation starts until a new incarnation clears the list.
   std::vector<Address> conflicting_coordinators;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
@@ -236,6 +238,14 @@ struct ClusterState {
 
   friend bool operator==(const ClusterState&, const ClusterState&) = default;
 };
+
+// Returns 0 before the first recovery.
+inline GenerationId get_last_generation(const ClusterState& state) {
+  return state.generations.empty() ? 0 : state.generations.back().id;
+}
+
+// The nodes that are the likeliest to know a successor of `state`. It may repeat an address.
+std::vector<Address> list_coordinators_and_logs(const ClusterState& state);
 
 // Orders the values of the register.
 struct WriteStamp {

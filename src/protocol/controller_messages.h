@@ -29,16 +29,6 @@ struct HeartbeatMessage {
   CIRRUS_FIELDS((1, report));
 };
 
-// One-way, from another controller of this cluster that has stopped its generation, because the
-// history of the receiver conflicts with its own.
-struct HistoryConflictMessage {
-  static constexpr rpc::MessageSpec kSpec{"controller.history_conflict"};
-
-  Address controller;                 // The sender.
-  std::vector<Address> coordinators;  // Of the sender, which may have published no view.
-  CIRRUS_FIELDS((1, controller), (2, coordinators));
-};
-
 // Why a storage member makes no durable progress, although a teammate does.
 enum class StorageStall : uint8_t { none, restart_loop, flush, rebuild, fetch };
 
@@ -143,11 +133,9 @@ struct ControllerStatus {
   uint64_t tenant_count = 0;
 
   std::optional<ControllerTime> time;  // Absent from version 0.2.0.
-  // The nodes that get no view, because their conflicting history may still be the current one.
-  std::vector<Address> conflicting_nodes;
   CIRRUS_FIELDS((1, address), (2, recovery), (3, view), (4, nodes), (5, committed_version),
                 (6, planned_coordinator_count), (7, metadata_position), (8, teams),
-                (9, tenant_count), (13, time), (14, conflicting_nodes));
+                (9, tenant_count), (13, time));
 };
 
 struct ControllerStatusRequest {
@@ -202,11 +190,12 @@ struct ConfigureRequest {
   // Without an id, a duplicate succeeds exactly while its change is in effect.
   uint64_t request_id = 0;
   std::optional<ControllerTime> expiry;  // The request also expires with that term.
+  Version min_version = 0;
   CIRRUS_FIELDS((1, commit_proxy_count), (2, read_version_proxy_count), (3, resolver_count),
                 (4, log_group_count), (5, spare_storage_count), (6, nodes_to_drain),
                 (7, nodes_to_undrain), (8, credentials_to_revoke), (9, configuration_version),
                 (12, maintenance), (13, maintenance_span), (14, targets_to_drain),
-                (15, targets_to_undrain), (16, request_id), (17, expiry));
+                (15, targets_to_undrain), (16, request_id), (17, expiry), (20, min_version));
 
   friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
 };

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/history_fork.h"
-
 namespace cirrus {
 
 std::vector<Address> get_addresses(const VoterSet& voters) {
@@ -20,11 +18,6 @@ bool contains_node(const VoterSet& voters, NodeId node) {
 std::vector<VoterSet> RegisterValue::get_voter_sets() const {
   if (is_joint()) return {state.coordinators, membership.coordinators};
   return {membership.coordinators};
-}
-
-bool RegisterValue::is_abandoned_by(const RegisterValue& current) const {
-  return !membership.has_later_epoch(current.membership) &&
-         have_histories_forked(state.history, current.state.history);
 }
 
 void RegisterValue::mark_restored(IncarnationId id) {

@@ -18,7 +18,8 @@ constexpr size_t get_majority_size(size_t voter_count) { return voter_count / 2 
 std::vector<Address> get_addresses(const VoterSet& voters);
 bool contains_node(const VoterSet& voters, NodeId node);
 
-// A forced change of the coordinators begins an epoch, which supersedes all earlier memberships.
+// A restore, or a forced change without a majority, begins an epoch, which supersedes all earlier
+// memberships.
 inline constexpr uint64_t kMembershipsPerEpoch = 1'000'000;
 
 // Skips the ballots that absent coordinators may have used, so that no generation id repeats.
@@ -55,17 +56,10 @@ struct RegisterValue {
   ClusterState state;
   // The coordinators that forced changes have removed, oldest first. Views omit them.
   VoterSet superseded_coordinators;
-  // The start versions of the later generations that the last forced change found without logs.
-  std::vector<Version> rejected_timelines;
-  CIRRUS_STORED_FIELDS((1, stamp), (2, membership), (3, state), (4, superseded_coordinators),
-                       (5, rejected_timelines));
+  CIRRUS_STORED_FIELDS((1, stamp), (2, membership), (3, state), (4, superseded_coordinators));
 
   // Superseded coordinators may go on to any stamp, so the epoch takes precedence.
   std::pair<uint64_t, WriteStamp> get_order() const { return {membership.get_epoch(), stamp}; }
-
-  // Whether the history has forked from that of `current`, and no later forced change has chosen
-  // it.
-  bool is_abandoned_by(const RegisterValue& current) const;
 
   // Marks a stored value as part of the restore `id`: appends that pending incarnation, and begins
   // an epoch. Replaces the mark of a restore that has not begun. Requires: `id` is new to the
@@ -95,10 +89,6 @@ struct RegisterState {
 
   // Marks the value, and skips the ballots that the abandoned history may have used.
   void mark_restored(IncarnationId id);
-
-  bool is_abandoned_by(const RegisterState& current) const {
-    return value && current.value && value->is_abandoned_by(*current.value);
-  }
 };
 
 struct ReadRegisterReply {
@@ -108,10 +98,8 @@ struct ReadRegisterReply {
   RegisterState state;
   // Whether `state` covers every vote that the node has ever cast, which rules out an old disk.
   bool is_caught_up = false;
-  uint64_t instance_id = 0;   // The instance that the node has joined, or 0.
-  History published_history;  // Of the node's newest view, which may precede its restart.
-  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state), (4, is_caught_up), (8, instance_id),
-                (9, published_history));
+  uint64_t instance_id = 0;  // The instance that the node has joined, or 0.
+  CIRRUS_FIELDS((1, node), (2, is_damaged), (3, state), (4, is_caught_up), (8, instance_id));
 };
 
 // Reads one node's state. The reply is not a vote: it may come from an old disk.
@@ -123,9 +111,8 @@ struct ReadRegisterRequest {
 struct VoteReply {
   bool is_granted = false;
   BootId boot_id = 0;
-  RegisterState state;        // Without the value, if the request was a write.
-  History published_history;  // As in ReadRegisterReply; empty if the request was a write.
-  CIRRUS_FIELDS((1, is_granted), (2, boot_id), (3, state), (4, published_history));
+  RegisterState state;  // Without the value, if the request was a write.
+  CIRRUS_FIELDS((1, is_granted), (2, boot_id), (3, state));
 };
 
 // A claim, or a write if `value` is set. The vote is durable before the reply. It counts only

@@ -96,4 +96,14 @@ IncarnationRelation compare_with_history(const HistoryPosition& own, const Histo
   return has_begun ? must_fence : peer_is_outdated;
 }
 
+bool may_follow_history(const HistoryPosition& own, const History& peer) {
+  const IncarnationRelation relation = compare_with_history(own, peer);
+  return relation == IncarnationRelation::same || relation == IncarnationRelation::may_move;
+}
+
+bool have_histories_forked(const History& left, const History& right) {
+  return !may_follow_history(left.get_position(), right) &&
+         !may_follow_history(right.get_position(), left);
+}
+
 }  // namespace cirrus

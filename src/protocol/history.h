@@ -155,4 +155,10 @@ struct History {
 // otherwise.
 IncarnationRelation compare_with_history(const HistoryPosition& own, const History& peer);
 
+// Whether the result of compare_with_history() is `same` or `may_move`.
+bool may_follow_history(const HistoryPosition& own, const History& peer);
+
+// Whether a disk that has seen either history may not follow the other.
+bool have_histories_forked(const History& left, const History& right);
+
 }  // namespace cirrus

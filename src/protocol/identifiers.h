@@ -41,11 +41,6 @@ inline size_t get_log_group_index(StreamId stream, size_t group_count) {
   return (stream == kMetadataSnapshotStream ? kMetadataDeltaStream : stream) % group_count;
 }
 
-// Services that have the same id in every process.
-inline constexpr rpc::ServiceId kNodeService = 1;
-inline constexpr rpc::ServiceId kCoordinatorService = 2;
-inline constexpr rpc::ServiceId kControllerService = 3;
-
 // Draws a NodeId, BootId or ServiceId that differs from every well-known service id.
 inline uint64_t draw_identifier(Random& random) { return random.draw_bits() | uint64_t{1} << 63; }
 

@@ -1,11 +1,19 @@
 #include "protocol/incarnation.h"
 
 #include <algorithm>
+#include <charconv>
 #include <span>
 
 #include "base/assert.h"
 
 namespace cirrus {
+
+std::optional<uint64_t> parse_hexadecimal_id(std::string_view text) {
+  uint64_t id = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), id, 16);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return id;
+}
 
 std::string_view get_cause_name(IncarnationCause cause) {
   switch (cause) {
@@ -21,6 +29,22 @@ std::string_view get_cause_name(IncarnationCause cause) {
   return "unknown";
 }
 
+const Incarnation* Lineage::find_last_restore() const {
+  const auto restore = std::ranges::find(incarnations.rbegin(), incarnations.rend(),
+                                         IncarnationCause::restore, &Incarnation::cause);
+  return restore == incarnations.rend() ? nullptr : &*restore;
+}
+
+IncarnationId Lineage::get_restore_id() const {
+  const Incarnation* restore = find_last_restore();
+  return restore == nullptr ? unlisted_restore_id : restore->id;
+}
+
+bool Lineage::has_pending_restore() const {
+  const Incarnation* restore = find_last_restore();
+  return restore != nullptr && restore->is_pending();
+}
+
 const Incarnation* Lineage::find_child(IncarnationId id) const {
   const auto child = std::ranges::find(incarnations, id, &Incarnation::parent_id);
   return child == incarnations.end() ? nullptr : &*child;
@@ -30,7 +54,10 @@ void Lineage::begin_incarnation(IncarnationId id, IncarnationCause cause) {
   CIRRUS_ASSERT(id != 0 && !contains(id), "incarnation id {:x} is not new", id);
   incarnations.push_back({.id = id, .parent_id = get_id(), .cause = cause});
   if (cause == IncarnationCause::creation) record_fork(0);
-  if (incarnations.size() > kMaxIncarnationCount) incarnations.erase(incarnations.begin());
+  if (incarnations.size() <= kMaxIncarnationCount) return;
+  const Incarnation& oldest = incarnations.front();
+  if (oldest.cause == IncarnationCause::restore) unlisted_restore_id = oldest.id;
+  incarnations.erase(incarnations.begin());
 }
 
 void Lineage::record_fork(Version fork_version) {

@@ -16,6 +16,9 @@ namespace cirrus {
 // Random. Data of disk formats 1 and 2 has no incarnation, and counts as incarnation 0.
 using IncarnationId = uint64_t;
 
+// Parses 1 to 16 hexadecimal digits.
+std::optional<uint64_t> parse_hexadecimal_id(std::string_view text);
+
 enum class IncarnationCause : uint8_t { creation, forced_coordinators, lossy_recovery, restore };
 
 std::string_view get_cause_name(IncarnationCause cause);
@@ -40,10 +43,17 @@ struct Lineage {
   static constexpr size_t kMaxIncarnationCount = 32;
 
   std::vector<Incarnation> incarnations;  // Oldest first.
-  CIRRUS_STORED_FIELDS((1, incarnations));
+  IncarnationId unlisted_restore_id = 0;  // Of the last restore before `incarnations`.
+  CIRRUS_STORED_FIELDS((1, incarnations), (2, unlisted_restore_id));
 
   IncarnationId get_id() const { return incarnations.empty() ? 0 : incarnations.back().id; }
   bool is_pending() const { return !incarnations.empty() && incarnations.back().is_pending(); }
+
+  // Returns the newest listed incarnation whose cause is a restore, or null.
+  const Incarnation* find_last_restore() const;
+  // Returns 0 before any restore. Nodes with different restore ids do not serve each other.
+  IncarnationId get_restore_id() const;
+  bool has_pending_restore() const;
 
   // Returns the listed child of `id`, or null.
   const Incarnation* find_child(IncarnationId id) const;

@@ -8,10 +8,6 @@
 
 namespace cirrus {
 
-// Every node has these services.
-inline constexpr rpc::ServiceId kLinkService = 16;
-inline constexpr rpc::ServiceId kLinkMonitorService = 17;
-
 // A link that carries this much is overloaded, and its roles would overload any other.
 inline constexpr double kMinBusyBytesPerSecond = 1.5e6;
 

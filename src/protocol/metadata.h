@@ -286,7 +286,7 @@ class Metadata {
   }
 
   // Whether a generation has begun with empty metadata, and no salvage has restored the teams yet.
-  bool is_reset() const { return teams_.empty() && version_ >= kUnprovenJump; }
+  bool is_reset() const { return teams_.empty() && has_been_reset_; }
 
   // Whether a salvage has removed the team, without moving its shards first.
   bool is_abandoned(TeamId id) const { return std::ranges::count(abandoned_teams_, id) > 0; }
@@ -303,6 +303,7 @@ class Metadata {
   bool put_tenant(const TenantInfo& tenant);
 
   MetadataVersion version_ = 0;
+  bool has_been_reset_ = false;
   uint64_t next_tenant_number_ = kOutcomeBucketCount;
   // The count of lower numbers that no tenant has had.
   uint64_t skipped_tenant_count_ = 0;

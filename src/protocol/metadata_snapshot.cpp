@@ -12,6 +12,7 @@ SnapshotPart SnapshotSplitter::take_part(Version version, size_t max_bytes) {
   SnapshotPart part{.previous_part_version = std::exchange(previous_part_version_, version)};
   if (part.previous_part_version == 0) {
     part.version = metadata_.version_;
+    part.has_been_reset = metadata_.has_been_reset_;
     part.next_tenant_number = metadata_.next_tenant_number_;
     part.next_team_id = metadata_.next_team_id_;
     part.skipped_tenant_count = metadata_.skipped_tenant_count_;
@@ -47,6 +48,8 @@ Result<std::optional<Snapshot>> SnapshotAssembler::add_entry(Version version, By
   if (part->previous_part_version == 0) {
     snapshot_ = {.version = version};
     metadata.version_ = part->version;
+    // Disk formats 1 and 2 record a reset only in the size of the version.
+    metadata.has_been_reset_ = part->has_been_reset.value_or(part->version >= kUnprovenJump);
     metadata.next_tenant_number_ = part->next_tenant_number;
     metadata.next_team_id_ = part->next_team_id;
     metadata.skipped_tenant_count_ = part->skipped_tenant_count;
@@ -88,7 +91,8 @@ Snapshot make_reset_snapshot(Version recovery_version, Version start_version) {
   const SnapshotPart part{.version = start_version,
                           .next_tenant_number = kOutcomeBucketCount,
                           .next_team_id = kFirstTeamId,
-                          .salvage_version = recovery_version};
+                          .salvage_version = recovery_version,
+                          .has_been_reset = true};
   return **SnapshotAssembler().add_entry(start_version, serialize(part));
 }
 

@@ -10,8 +10,6 @@
 
 namespace cirrus {
 
-inline constexpr rpc::ServiceId kRevocationService = 24;
-
 // Requires: `ids` is in ascending order.
 inline uint64_t compute_revocation_checksum(const std::vector<uint64_t>& ids) {
   return compute_checksum(

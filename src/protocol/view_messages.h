@@ -9,9 +9,6 @@
 
 namespace cirrus {
 
-inline constexpr rpc::ServiceId kClientViewService = 18;
-inline constexpr rpc::ServiceId kRelayService = 19;
-
 // The part of a ClusterView that clients need.
 struct ClientView {
   ViewId id;

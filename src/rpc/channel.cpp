@@ -88,11 +88,9 @@ void Channel::discard_buffers() {
   release_empty_buffers();
 }
 
-Task<Result<Hello>> Channel::exchange_hellos(Connection& connection, bool is_node,
-                                             std::optional<uint64_t> public_address_hash) {
-  const Bytes own_frame = encode_hello_frame({.cluster_id = options_.cluster_id,
-                                              .is_node = is_node,
-                                              .public_address_hash = public_address_hash});
+Task<Result<Hello>> Channel::exchange_hellos(Connection& connection, Hello own_hello) {
+  own_hello.cluster_id = options_.cluster_id;
+  const Bytes own_frame = encode_hello_frame(own_hello);
   const Status sent = co_await write_all(connection, own_frame);
   CIRRUS_CO_RETURN_IF_ERROR(sent);
   while (true) {

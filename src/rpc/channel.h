@@ -44,6 +44,16 @@ struct ClientLimits {
 // An estimate of the handler's state for one pending request.
 inline constexpr size_t kRequestOverheadBytes = kKibibyte;
 
+// See Transport::bind_to_restore().
+struct RestoreBinding {
+  std::optional<uint64_t> id;
+  Condition other_restore_found;
+
+  bool excludes(std::optional<uint64_t> peer_id) const {
+    return id.has_value() && peer_id.has_value() && id != peer_id;
+  }
+};
+
 struct TransportOptions {
   std::string cluster_id;
 
@@ -117,8 +127,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
 
  protected:
   // Returns the peer's hello. On success the channel is open for transfer().
-  Task<Result<Hello>> exchange_hellos(Connection& connection, bool is_node,
-                                      std::optional<uint64_t> public_address_hash);
+  Task<Result<Hello>> exchange_hellos(Connection& connection, Hello own_hello);
 
   // Reads and writes frames until the connection fails or the peer's credential becomes invalid.
   Task<> transfer(const PeerConnection& peer, Authenticator& authenticator);

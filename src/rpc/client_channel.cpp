@@ -17,6 +17,10 @@ bool is_refusal(const Error& error) {
          error.code == ErrorCode::permission_denied;
 }
 
+Error make_restore_change_error() {
+  return {ErrorCode::connection_failed, "this node has joined another restore than its peer"};
+}
+
 PendingCall::~PendingCall() {
   if (channel_ != nullptr) channel_->unregister_call(*this);
 }
@@ -81,7 +85,8 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
   was_handshake_aborted_ = authenticated.has_error(ErrorCode::connection_failed);
   if (!authenticated.is_ok()) co_return close(authenticated.get_error());
   server_credential_ = peer.credential;
-  const Result<Hello> hello = co_await exchange_hellos(peer.get(), is_node_, std::nullopt);
+  const Hello own_hello{.is_node = is_node_, .restore_id = restore_.id};
+  const Result<Hello> hello = co_await exchange_hellos(peer.get(), own_hello);
   if (!hello.is_ok()) co_return close(hello.get_error());
   if (is_node_ || options_.requires_current_servers) {
     const Status compatible = check_node_wire_version(*hello, address);
@@ -89,6 +94,12 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
       log_refusal(peer.get(), compatible.get_error());
       co_return close(compatible.get_error());
     }
+  }
+  server_restore_id_ = hello->restore_id;
+  if (is_server_of_other_restore()) {
+    // The server refuses requests only if `own_hello` has the current id.
+    if (own_hello.restore_id != restore_.id) co_return close(make_restore_change_error());
+    restore_.other_restore_found.notify_all();
   }
   state_ = ConnectionState::established;
   if (hello->public_address_hash == address.compute_hash()) {

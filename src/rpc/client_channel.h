@@ -11,6 +11,8 @@ class ClientChannel;
 // Whether `error` is one with which a peer refuses a connection.
 bool is_refusal(const Error& error);
 
+Error make_restore_change_error();
+
 // The caller's side of one request or stream.
 class PendingCall {
  public:
@@ -46,8 +48,9 @@ enum class ConnectionState : uint8_t {
 class ClientChannel final : public Channel {
  public:
   // `is_node` says whether this process is a node.
-  ClientChannel(Runtime& runtime, const TransportOptions& options, bool is_node)
-      : Channel(runtime, options), is_node_(is_node) {}
+  ClientChannel(Runtime& runtime, const TransportOptions& options, bool is_node,
+                RestoreBinding& restore)
+      : Channel(runtime, options), is_node_(is_node), restore_(restore) {}
 
   // Returns the call id to put in the request frame. With `is_refusal_masked`, a refusal of the
   // connection fails `call` with request_not_sent.
@@ -58,6 +61,11 @@ class ClientChannel final : public Channel {
 
   // Empty before the handshake, without TLS, and within one process.
   const std::optional<Credential>& get_server_credential() const { return server_credential_; }
+
+  std::optional<uint64_t> get_server_restore_id() const { return server_restore_id_; }
+  bool is_server_of_other_restore() const {
+    return !is_closed() && restore_.excludes(server_restore_id_);
+  }
 
   // Whether the closed channel has reached a server that had no capacity for it.
   bool was_shed() const;
@@ -80,6 +88,8 @@ class ClientChannel final : public Channel {
   void handle_close(const Error& error) override;
 
   bool is_node_;
+  RestoreBinding& restore_;
+  std::optional<uint64_t> server_restore_id_;
   HashMap<uint32_t, PendingCall*> calls_;
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;

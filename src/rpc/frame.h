@@ -51,21 +51,25 @@ struct Hello {
   bool is_node = false;
   // Address::compute_hash() of a server's public address. Clients omit it.
   std::optional<uint64_t> public_address_hash;
+  std::optional<uint64_t> restore_id;  // See Transport::bind_to_restore().
 
   void serialize(Writer& writer) const {
     writer.write(oldest_wire_version);
     writer.write(newest_wire_version);
     writer.write(cluster_id);
     writer.write(is_node);
-    if (public_address_hash.has_value()) writer.write_fixed(*public_address_hash);
+    if (public_address_hash.has_value() || restore_id.has_value()) {
+      writer.write_fixed(public_address_hash.value_or(0));
+    }
+    if (restore_id.has_value()) writer.write_fixed(*restore_id);
   }
   void deserialize(Reader& reader) {
     reader.read(oldest_wire_version);
     reader.read(newest_wire_version);
     reader.read(cluster_id);
     reader.read(is_node);
-    if (reader.get_remaining().size() >= sizeof(uint64_t)) {
-      public_address_hash = reader.read_fixed<uint64_t>();
+    for (std::optional<uint64_t>* field : {&public_address_hash, &restore_id}) {
+      if (reader.get_remaining().size() >= sizeof(uint64_t)) *field = reader.read_fixed<uint64_t>();
     }
   }
 };

@@ -9,9 +9,6 @@
 
 namespace cirrus::rpc {
 
-// Every listening transport has this service.
-inline constexpr ServiceId kReservationService = 32;
-
 // The only item grants the reservation. It lasts until the client closes the stream, which it does
 // after the reply to its large request, or until ClientLimits::reservation_timeout.
 struct ReserveMemoryRequest {

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "rpc/service_ids.h"
 #include "runtime/address.h"
 
 namespace cirrus::rpc {
@@ -38,10 +39,6 @@ inline constexpr uint32_t kMessageType = Message::kSpec.get_type();
 
 // The reply of a request that returns no value.
 struct Empty {};
-
-// Identifies one role instance within a process. Values below 256 are well known; the rest are
-// random, so that a request never reaches a later instance by accident.
-using ServiceId = uint64_t;
 
 struct Endpoint {
   Address address;

@@ -141,13 +141,15 @@ Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& auth
   if (authenticated.has_error(ErrorCode::server_overloaded)) co_return authenticated;
   if (!authenticated.is_ok()) co_return co_await refuse_peer(peer, authenticated.get_error());
   if (peer.credential.has_value()) principal_ = peer.credential->principal;
-  const Result<Hello> hello =
-      co_await exchange_hellos(peer.get(), false, services_.public_address_hash);
+  const Hello own_hello{.public_address_hash = services_.public_address_hash,
+                        .restore_id = services_.restore.id};
+  const Result<Hello> hello = co_await exchange_hellos(peer.get(), own_hello);
   CIRRUS_CO_RETURN_IF_ERROR(hello);
   if (eviction_.is_ready()) co_return eviction_.get_value();
   peer_wire_version_ = hello->newest_wire_version;
   admission_time_ = runtime_.get_time();
   if (peer.credential.has_value()) credential_id_ = peer.credential->id;
+  peer_restore_id_ = hello->restore_id;
   if (hello->is_node && principal_.access == Access::node) {
     const Status compatible = check_node_wire_version(*hello, peer.socket->get_peer_address());
     if (!compatible.is_ok()) co_return co_await refuse_peer(peer, compatible.get_error());
@@ -232,6 +234,7 @@ Status ServerChannel::deliver_request(const Frame& frame) {
                       message_type);
   }
   if (!handler->second.is_open_to_other_instances) CIRRUS_RETURN_IF_ERROR(check_peer_instance());
+  CIRRUS_RETURN_IF_ERROR(check_peer_restore(service_id));
   if (services_.request_filter && credential_id_.has_value()) {
     CIRRUS_RETURN_IF_ERROR(services_.request_filter(
         {service_id, handler->second.access, handler->second.is_open_to_other_instances, is_client_,
@@ -257,6 +260,17 @@ Status ServerChannel::check_peer_instance() const {
   return make_error(ErrorCode::unknown_service,
                     "the node belongs to cluster instance {:x}, not to instance {:x}", instance_id,
                     peer_instance_id_);
+}
+
+// Restore ids are comparable only within one instance.
+Status ServerChannel::check_peer_restore(ServiceId service) const {
+  if (!services_.restore.excludes(peer_restore_id_) || service == kIncarnationService ||
+      !check_peer_instance().is_ok()) {
+    return {};
+  }
+  return make_error(ErrorCode::unknown_service,
+                    "the node has restore id {:x}, but the caller has {:x}; see `cirruskv status`",
+                    services_.restore.id.value_or(0), peer_restore_id_.value_or(0));
 }
 
 // Watches are the only streams of which a client opens many. Each message type counts separately,

@@ -40,6 +40,7 @@ using RequestFilter = std::function<Status(const RequestOrigin&)>;
 struct ServiceTable {
   HashMap<ServiceId, const HandlerTable*> handlers;
   uint64_t instance_id = 0;  // See Transport::bind_to_instance().
+  RestoreBinding restore;
   uint64_t public_address_hash = 0;
   RequestFilter request_filter;  // See Transport::set_request_filter().
 };
@@ -115,6 +116,7 @@ class ServerChannel final : public Channel {
   Status deliver_request(const Frame& frame);
   Status record_peer_instance(const Frame& frame);
   Status check_peer_instance() const;
+  Status check_peer_restore(ServiceId service) const;
   Status admit_client_request(const Handler& handler, size_t payload_size);
   Status admit_client_stream(const Handler& handler);
   void report_orphaned_requests();
@@ -130,6 +132,7 @@ class ServerChannel final : public Channel {
   const HandshakeQueue::Ticket* handshake_ticket_ = nullptr;  // Only during the handshake.
   uint32_t peer_wire_version_ = kNewestWireVersion;
   uint64_t peer_instance_id_ = 0;
+  std::optional<uint64_t> peer_restore_id_;
   bool is_client_ = false;  // Set after the hellos, unless the peer is a node.
   uint32_t delivered_message_type_ = 0;
   uint32_t delivered_request_bytes_ = 0;

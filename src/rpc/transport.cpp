@@ -49,6 +49,27 @@ void Transport::bind_to_instance(uint64_t instance_id) {
   }
 }
 
+void Transport::bind_to_restore(uint64_t restore_id) {
+  if (std::exchange(services_.restore.id, restore_id) == restore_id) return;
+  // These peers have received a hello without `restore_id`, so they would go on serving requests.
+  for (const Address& address : list_peers_of_other_restores()) {
+    client_channels_.at(address)->close(make_restore_change_error());
+  }
+}
+
+std::optional<uint64_t> Transport::find_peer_restore_id(const Address& address) const {
+  const auto entry = client_channels_.find(address);
+  return entry == client_channels_.end() ? std::nullopt : entry->second->get_server_restore_id();
+}
+
+std::vector<Address> Transport::list_peers_of_other_restores() const {
+  std::vector<Address> addresses = list_connected_peers();
+  std::erase_if(addresses, [this](const Address& address) {
+    return !client_channels_.at(address)->is_server_of_other_restore();
+  });
+  return addresses;
+}
+
 std::vector<Address> Transport::list_connected_peers() const {
   std::vector<Address> addresses;
   for (const auto& [address, channel] : client_channels_) {
@@ -87,7 +108,7 @@ uint64_t Transport::count_packets(ServiceId service) const {
 ClientChannel& Transport::get_channel(const Address& address) {
   boost::intrusive_ptr<ClientChannel>& channel = client_channels_[address];
   if (channel == nullptr || channel->is_closed()) {
-    channel = new ClientChannel(runtime_, options_, local_address_.has_value());
+    channel = new ClientChannel(runtime_, options_, local_address_.has_value(), services_.restore);
     if (get_instance_id() != 0) channel->send_frame(FrameKind::instance, 0, get_instance_id());
     tasks_.spawn(run_client_channel(channel, address));
   }

@@ -54,6 +54,21 @@ class Transport {
   void bind_to_instance(uint64_t instance_id);
   uint64_t get_instance_id() const { return services_.instance_id; }  // 0 until it is bound.
 
+  // Ballots, generations and versions repeat after a restore from snapshots. From now on the hellos
+  // carry `restore_id`, and a request between this node and one with another id fails with
+  // unknown_service, unless it is for kIncarnationService. Clients and empty nodes are not bound.
+  void bind_to_restore(uint64_t restore_id);
+  std::optional<uint64_t> get_restore_id() const { return services_.restore.id; }
+
+  // Returns the id in the hello of the server on the current connection to `address`.
+  std::optional<uint64_t> find_peer_restore_id(const Address& address) const;
+
+  // Returns the addresses with another restore id to which a connection is established.
+  std::vector<Address> list_peers_of_other_restores() const;
+  Suspension wait_for_peer_of_other_restore() {
+    return services_.restore.other_restore_found.wait();
+  }
+
   // A refused connection concerns one node: its clock may be wrong, or another cluster may have its
   // address. From now on it fails calls with request_not_sent, except for those that ask which
   // cluster runs at the address (`is_open_to_other_instances`).

@@ -1,7 +1,7 @@
 #include "simulator/simulated_cluster.h"
 
 #include "cluster/register/register_client.h"
-#include "node/node_identity.h"
+#include "node/restore_mark.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/engines/engine_openers.h"
 
@@ -103,7 +103,9 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
   world_.get_trace().add_observer([this](const TraceEvent& event) {
     if (event.process == nullptr || !nodes_.contains(event.process->get_name())) return;
     if (event.name == Process::kExitEvent) restart_after_exit(*event.process);
+    if (event.name == "node_fenced") fenced_nodes_.insert(event.process->get_name());
     if (event.name == "disk_replaced") {
+      fenced_nodes_.erase(event.process->get_name());
       zones_with_replaced_disks_.insert(get_machine(*event.process).zone);
     }
     has_forced_command_ |= event.name == "recovery_forced" || event.name == "coordinators_forced";
@@ -148,6 +150,13 @@ Process& SimulatedCluster::copy_node(const Process& node, CopyKind kind) {
 
 void SimulatedCluster::replace_node(const Process& node, Process& copy) {
   for (Machine& machine : machines_) std::ranges::replace(machine.nodes, &node, &copy);
+}
+
+Status SimulatedCluster::mark_restored(Process& node, IncarnationId restore_id) {
+  CIRRUS_ASSERT(!node.is_running());
+  fenced_nodes_.erase(node.get_name());
+  SimulatedFileSystem file_system(node.get_device());
+  return node::mark_restored(file_system, restore_id).to_status();
 }
 
 Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {

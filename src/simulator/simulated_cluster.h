@@ -58,6 +58,11 @@ class SimulatedCluster {
   Process& copy_node(const Process& node, CopyKind kind);
   void replace_node(const Process& node, Process& copy);
 
+  // Does what `cirruskv mark-restored` does. Requires: `node` is stopped.
+  Status mark_restored(Process& node, IncarnationId restore_id);
+  // Whether the disk of `node` has a fence.
+  bool is_fenced(const Process& node) const { return fenced_nodes_.contains(node.get_name()); }
+
   // Lists the coordinators of the newest view that inspect() has seen.
   const ClusterFile& get_cluster_file() const { return cluster_file_; }
 
@@ -133,6 +138,7 @@ class SimulatedCluster {
   std::deque<Machine> machines_;
   std::map<std::string, NodeSettings> nodes_;
   std::set<std::string> zones_with_replaced_disks_;
+  std::set<std::string> fenced_nodes_;
   bool has_forced_command_ = false;
   World world_;
   Process& client_;

@@ -1,11 +1,12 @@
 """Tests which nodes `drain` approves for a wipe, and its undo in an outage."""
 
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import make_command, wait_until
+from harness import make_command, run_cirruskv, wait_until
 
 
 @pytest.fixture
@@ -61,6 +62,16 @@ def start_server(cluster, index, zone):
     return address, subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
 
+def test_zone_is_approved_after_a_restart_of_all_nodes(four_node_cluster):
+    cluster = four_node_cluster
+    incarnations = cluster.wait_until_healthy()["incarnations"]
+    names = cluster.get_node_names()
+    cluster.kill_nodes(*names, signal_number=signal.SIGTERM)
+    cluster.start()
+    assert cluster.wait_until_healthy()["incarnations"] == incarnations
+    cluster.run("drain", "--zone", names[-1], "--timeout", 120)
+
+
 def test_zone_is_not_approved_after_a_restore(four_node_cluster, tmp_path):
     cluster = four_node_cluster
     cluster.wait_until_healthy()
@@ -83,6 +94,7 @@ def test_zone_is_not_approved_after_a_restore(four_node_cluster, tmp_path):
     for name in names:
         shutil.rmtree(cluster.directory / name)
         (tmp_path / "snapshots" / name).rename(cluster.directory / name)
+        run_cirruskv("mark-restored", "--id", "1", "--data-directory", cluster.directory / name)
     cluster.start()
     cluster.wait_until_healthy()
     assert "after-the-snapshots" not in cluster.run("shell", "--execute", "get key").stdout

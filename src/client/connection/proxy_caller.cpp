@@ -83,7 +83,7 @@ Task<std::optional<ProxyCaller::Reservation>> ProxyCaller::reserve_memory(
   const std::optional<size_t> index = choose_instance();
   if (!index.has_value()) co_return std::nullopt;
   const rpc::Endpoint instance = get_instances()[*index];
-  auto stream = transport_.open_stream({instance.address, rpc::kReservationService}, request);
+  auto stream = transport_.open_stream({instance.address, kReservationService}, request);
   while (is_listed(instance.service)) {
     const Result<rpc::Empty> grant = co_await stream.read_next(options_.stall_timeout);
     // The large request itself reports a missing permission.

@@ -16,6 +16,12 @@ Error make_no_view_error() {
   return {ErrorCode::unavailable, "no node has sent a current view; see `cirruskv status`"};
 }
 
+// Requires: the incarnation of `view` is that of `current`, or descends from it.
+bool is_newer_view(const ClientView& view, const std::optional<ClientView>& current) {
+  return !current.has_value() || view.id > current->id ||
+         view.lineage.get_id() != current->lineage.get_id();
+}
+
 }  // namespace
 
 ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
@@ -33,6 +39,7 @@ Task<Status> ViewFollower::wait_for_view(Duration timeout) {
   const Instant start_time = runtime_.get_time();
   while (!view_.has_value()) {
     const Duration elapsed = runtime_.get_time() - start_time;
+    CIRRUS_CO_RETURN_IF_ERROR(lineage_status_);
     const bool is_refused = connection_error_.get_class() == ErrorClass::permanent;
     if (is_refused || elapsed >= timeout) co_return connection_error_;
     co_await view_changed_.wait(timeout == kNoTimeout ? timeout : timeout - elapsed);
@@ -44,7 +51,7 @@ Status ViewFollower::check_cluster() const {
   // A node that sends the view proves that the cluster exists, but not that the credential is
   // valid.
   if (connection_error_.code == ErrorCode::wrong_cluster && is_confirmed_) return {};
-  return rpc::is_refusal(connection_error_) ? connection_error_ : Status();
+  return rpc::is_refusal(connection_error_) ? connection_error_ : lineage_status_;
 }
 
 void ViewFollower::suspect_view() {
@@ -101,6 +108,7 @@ Task<> ViewFollower::run_checks() {
 Task<bool> ViewFollower::check_view(bool is_suspected) {
   is_checking_suspicion_ = is_suspected;
   is_confirmed_ = false;
+  controller_.reset();
   pending_nodes_.clear();
   std::erase_if(streams_, [this](const auto& entry) { return entry.first != source_; });
   for (const Address& node : choose_connected_nodes(is_suspected)) {
@@ -134,19 +142,15 @@ Task<bool> ViewFollower::check_view(bool is_suspected) {
 }
 
 Task<Result<Address>> ViewFollower::query_coordinators() {
-  // The query may follow a single restored coordinator, so it must not rewrite the cluster file.
-  const ClusterFile cluster_file = discovery_.get_cluster_file();
-  ControllerDiscovery query(transport_, cluster_file);
+  ClusterFile contacts = discovery_.get_cluster_file();
+  std::ranges::copy(forwarded_coordinators_, std::back_inserter(contacts.coordinators));
+  ControllerDiscovery query(transport_, std::move(contacts), [this](const ClusterFile& forwarded) {
+    forwarded_coordinators_ = forwarded.coordinators;
+  });
   const Result<Address> controller = co_await query.find_controller();
   connection_error_ = controller.is_ok() ? make_no_view_error() : controller.get_error();
   queried_refusal_count_ = transport_.get_refusal_count();
-  const std::vector<Address>& coordinators = query.get_cluster_file().coordinators;
-  if (coordinators != cluster_file.coordinators) {
-    const bool is_contradicted = co_await discovery_.is_contradicted_by_majority(coordinators);
-    const bool is_outdated =
-        discovery_.get_cluster_file().coordinators != cluster_file.coordinators;
-    if (!is_contradicted && !is_outdated) discovery_.update_coordinators(coordinators);
-  }
+  controller_ = controller.is_ok() ? std::optional(*controller) : std::nullopt;
   co_return controller;
 }
 
@@ -220,16 +224,20 @@ void ViewFollower::open_stream(const Address& node) {
 Task<> ViewFollower::read_views(Address node) {
   rpc::Stream<ClientView> stream =
       transport_.open_stream({node, kClientViewService}, WatchClientViewRequest{});
-  for (bool is_first_view = true;; is_first_view = false) {
+  while (true) {
     Result<ClientView> view = co_await stream.read_next();
-    // A restore ends the node's streams, so later views continue the history of the first.
-    if (is_first_view && view.is_ok()) {
-      const bool is_contradicted = co_await is_view_contradicted(view->coordinators);
-      if (is_contradicted) view = make_no_view_error();
-    }
     pending_nodes_.erase(node);
     // A stream from before the first view may lead to another instance.
     if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
+    const Status lineage_status = check_lineage(*view);
+    if (lineage_status.is_ok() || (node == controller_ && !is_confirmed_)) {
+      lineage_status_ = lineage_status;
+    }
+    if (!lineage_status.is_ok()) {
+      CIRRUS_PROBE("client refuses the view of another incarnation");
+      view_changed_.notify_all();
+      break;
+    }
     if (should_adopt(*view)) adopt_view(*std::move(view));
     if (is_confirmed_) continue;
     is_confirmed_ = true;
@@ -244,17 +252,25 @@ Task<> ViewFollower::read_views(Address node) {
   if (!is_confirmed_) stream_changed_.notify_all();
 }
 
-// A restored coordinator streams the view of its own history, even if the other coordinators of the
-// cluster file still run theirs and have no view to send.
-Task<bool> ViewFollower::is_view_contradicted(std::vector<Address> coordinators) {
-  if (view_.has_value() && coordinators == view_->coordinators) co_return false;
-  co_return co_await discovery_.is_contradicted_by_majority(std::move(coordinators));
+// An incarnation of another instance is void, because the cluster has been created again.
+Status ViewFollower::check_lineage(const ClientView& view) const {
+  const auto& [instance_id, incarnation_id] = discovery_.get_cluster_file().incarnation;
+  if (instance_id != view.instance_id || incarnation_id == 0 ||
+      view.lineage.contains(incarnation_id)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::history_diverged,
+      "this client belongs to incarnation {:x}, but the cluster runs {:x}, which does "
+      "not descend from it, as after a restore; to use that history, delete the "
+      ".incarnation file beside the cluster file, and open the database again",
+      incarnation_id, view.lineage.get_id());
 }
 
-// View ids repeat after all data directories are restored from snapshots, so a suspected view
+// View ids repeat after an unannounced restore from snapshots, so a suspected view
 // yields to the one that its check finds. An outdated view is safe: its roles refuse every request.
 bool ViewFollower::should_adopt(const ClientView& view) const {
-  if (!view_.has_value() || view.id > view_->id) return true;
+  if (is_newer_view(view, view_)) return true;
   return is_checking_suspicion_ && !is_confirmed_ && serialize(view) != serialize(*view_);
 }
 
@@ -263,7 +279,9 @@ void ViewFollower::adopt_view(ClientView view) {
                view.id.ballot, view.id.sequence);
   transport_.bind_to_instance(view.instance_id);
   transport_.mask_refusals();
-  if (!view_.has_value() || view.id > view_->id) discovery_.update_coordinators(view.coordinators);
+  discovery_.update_incarnation({view.instance_id, view.lineage.get_id()});
+  if (is_newer_view(view, view_)) discovery_.update_coordinators(view.coordinators);
+  forwarded_coordinators_.clear();
   view_ = std::move(view);
   view_changed_.notify_all();
 }

@@ -14,6 +14,9 @@ namespace cirrus::client {
 // fail or stall, and at long intervals otherwise, the follower checks its view: it opens streams
 // until one delivers. It tries connected nodes first, then one coordinator after another, and last
 // the controller, so that no node has all clients and a failover causes few handshakes.
+//
+// Invariant: the follower adopts only views of its cluster file's incarnation or of a descendant,
+// and only an adopted view changes that file.
 class ViewFollower {
  public:
   ViewFollower(rpc::Transport& transport, ClusterFile cluster_file, const DatabaseOptions& options);
@@ -30,6 +33,8 @@ class ViewFollower {
   // Fails while a majority of the coordinators refuses this client, or belongs to another instance
   // than the view. Once there is a view, no other refusal of a connection reaches the application.
   // The follower never changes its instance, because the client's ids and versions cannot.
+  // Also fails with history_diverged while the only controller that it finds runs an incarnation
+  // that does not descend from its own.
   Status check_cluster() const;
 
   Suspension wait_for_change(Duration timeout) { return view_changed_.wait(timeout); }
@@ -54,7 +59,7 @@ class ViewFollower {
   void open_stream_to_former_proxy();
   void open_stream_to_stored_coordinator();
   Task<> read_views(Address node);
-  Task<bool> is_view_contradicted(std::vector<Address> coordinators);
+  Status check_lineage(const ClientView& view) const;
   bool should_adopt(const ClientView& view) const;
   void adopt_view(ClientView view);
 
@@ -66,6 +71,10 @@ class ViewFollower {
   // The result of the latest query of the coordinators, and the transport's refusal count after it.
   Error connection_error_;
   uint64_t queried_refusal_count_ = 0;
+  // The coordinators to which that query was forwarded. They may be those of another history.
+  std::vector<Address> forwarded_coordinators_;
+  std::optional<Address> controller_;
+  Status lineage_status_;  // Of the last view from `controller_`, until any view is confirmed.
   bool is_view_suspected_ = false;
   // Whether the latest check began because of a failure or a stall.
   bool is_checking_suspicion_ = false;

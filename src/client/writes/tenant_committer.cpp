@@ -49,6 +49,9 @@ Task<Result<Version>> commit_tenant_request(
     if (is_reply_lost) {
       reply = co_await resolve_outcome(context.distributor,
                                        {request.request_id, request.metadata_version});
+      if (reply.has_error(ErrorCode::history_diverged)) {
+        co_return make_unknown_outcome_error(reply.get_error());
+      }
     }
     if (reply.is_ok() || is_reply_lost) {
       // A restored cluster has no record of a change that applied before the restore. The new read

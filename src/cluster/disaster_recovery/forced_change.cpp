@@ -6,7 +6,6 @@
 #include "cluster/disaster_recovery/forced_value.h"
 #include "cluster/register/register_client.h"
 #include "cluster/register/register_quorum.h"
-#include "protocol/history_fork.h"
 
 namespace cirrus {
 namespace {
@@ -41,15 +40,16 @@ Task<std::vector<NodeKnowledge>> survey_nodes(rpc::Transport& transport,
     }
     while (auto completion = co_await calls.read_next()) {
       NodeKnowledge& node = nodes.emplace_back(std::move(completion->key));
-      if (completion->result.is_ok()) node.published = *std::move(completion->result);
+      if (completion->result.is_ok()) node.published = std::move(completion->result->value);
       add_addresses(node.accepted.state.value);
-      add_addresses(node.published.value);
+      add_addresses(node.published);
     }
   }
 }
 
 // Sends `request` to every node, member or not, and merges each reply into the node's entry. Only a
-// higher promise is an error, because a node that fails now is like one that was absent.
+// higher promise or process_behind is an error, because a node that fails now is like one that was
+// absent.
 Task<Status> broadcast_vote(rpc::Transport& transport, VoteRequest request,
                             std::vector<NodeKnowledge>& nodes) {
   CallSet<NodeKnowledge*, VoteReply> calls(transport.get_runtime(), kAnswerTimeout);
@@ -60,6 +60,7 @@ Task<Status> broadcast_vote(rpc::Transport& transport, VoteRequest request,
   Status status;
   while (const auto completion = co_await calls.read_next()) {
     const auto& [node, reply] = *completion;
+    if (reply.has_error(ErrorCode::process_behind)) co_return reply.get_error();
     if (!reply.is_ok()) continue;
     node->accepted.state.merge(reply->state);
     if (reply->state.promise.number <= request.ballot.number) continue;
@@ -73,7 +74,7 @@ Ballot choose_forced_ballot(rpc::Transport& transport, const std::vector<NodeKno
   uint64_t number = 0;
   for (const auto& [accepted, published] : nodes) {
     number = std::max(number, accepted.state.promise.number);
-    if (published.value.has_value()) number = std::max(number, published.value->stamp.ballot);
+    if (published.has_value()) number = std::max(number, published->stamp.ballot);
   }
   return choose_ballot(transport, number + kForcedBallotJump);
 }
@@ -82,7 +83,7 @@ uint64_t find_last_epoch(const std::vector<NodeKnowledge>& nodes) {
   uint64_t epoch = 0;
   for (const auto& [accepted, published] : nodes) {
     if (accepted.state.value) epoch = std::max(epoch, accepted.state.value->membership.get_epoch());
-    if (published.value) epoch = std::max(epoch, published.value->membership.get_epoch());
+    if (published) epoch = std::max(epoch, published->membership.get_epoch());
   }
   return epoch;
 }
@@ -102,6 +103,7 @@ void replace_membership(RegisterValue& value, const VoterSet& coordinators, uint
 void begin_incarnation(rpc::Transport& transport, ClusterState& state) {
   state.history.lineage.begin_incarnation(draw_identifier(transport.get_runtime().get_random()),
                                           IncarnationCause::forced_coordinators);
+  state.conflicting_coordinators.clear();
 }
 
 // The claim fences the nodes before their values are read, and the write fails if any of them has
@@ -143,16 +145,18 @@ Status check_retired_nodes(const ClusterState& state, const VoterSet& coordinato
 
 Task<Status> change_coordinators(rpc::Transport& transport, std::vector<Address> addresses,
                                  VoterSet coordinators) {
-  const std::vector<NodeKnowledge> nodes = co_await survey_nodes(transport, std::move(addresses));
-  const Result<RegisterValue> value = choose_forced_value(nodes);
+  const std::vector<NodeKnowledge> answers = co_await survey_nodes(transport, std::move(addresses));
+  const Result<std::vector<NodeKnowledge>> nodes = omit_superseded_nodes(answers, coordinators);
+  CIRRUS_CO_RETURN_IF_ERROR(nodes);
+  const Result<RegisterValue> value = choose_forced_value(*nodes);
   CIRRUS_CO_RETURN_IF_ERROR(value);
   CIRRUS_CO_RETURN_IF_ERROR(check_retired_nodes(value->state, coordinators));
 
-  RegisterClient client(transport, {}, {choose_forced_ballot(transport, nodes), *value});
+  RegisterClient client(transport, {}, {choose_forced_ballot(transport, *nodes), *value});
   Result<ClusterState> state = co_await client.claim();
   if (state.has_error(ErrorCode::ballot_superseded)) co_return state.get_error();
-  if (!state.is_ok() || client.get_value().is_abandoned_by(*value)) {
-    co_return co_await begin_epoch(transport, nodes, coordinators);
+  if (!state.is_ok() || !extends_published_values(state->history, *nodes)) {
+    co_return co_await begin_epoch(transport, *nodes, coordinators);
   }
   state->coordinators = std::move(coordinators);
   begin_incarnation(transport, *state);

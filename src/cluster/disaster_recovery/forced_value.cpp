@@ -6,35 +6,26 @@
 #include <set>
 
 #include "base/probe.h"
-#include "cluster/register/register_quorum.h"
-#include "protocol/history_fork.h"
 
 namespace cirrus {
 namespace {
 
-struct Candidate {
-  const RegisterValue* value = nullptr;
-  Address holder;
-  bool is_published = false;
-};
-
 // Newest first.
-std::vector<Candidate> list_candidates(const std::vector<NodeKnowledge>& nodes) {
-  std::vector<Candidate> candidates;
+std::vector<const RegisterValue*> list_values(const std::vector<NodeKnowledge>& nodes) {
+  std::vector<const RegisterValue*> values;
   for (const auto& [accepted, published] : nodes) {
-    if (accepted.state.value) candidates.push_back({&*accepted.state.value, accepted.node.address});
-    if (published.value) candidates.push_back({&*published.value, accepted.node.address, true});
+    if (accepted.state.value) values.push_back(&*accepted.state.value);
+    if (published) values.push_back(&*published);
   }
-  std::ranges::stable_sort(candidates, std::greater(), [](const Candidate& candidate) {
-    return std::pair(candidate.value->get_order(), candidate.value->superseded_coordinators.size());
+  std::ranges::stable_sort(values, std::greater(), [](const RegisterValue* value) {
+    return std::pair(value->get_order(), value->superseded_coordinators.size());
   });
-  return candidates;
+  return values;
 }
 
-Status check_single_instance(const std::vector<Candidate>& candidates) {
+Status check_single_instance(const std::vector<const RegisterValue*>& values) {
   std::set<uint64_t> instance_ids;
-  for (const Candidate& candidate : candidates)
-    instance_ids.insert(candidate.value->state.instance_id);
+  for (const RegisterValue* value : values) instance_ids.insert(value->state.instance_id);
   if (instance_ids.size() <= 1) return {};
   return make_error(
       ErrorCode::wrong_cluster,
@@ -42,91 +33,78 @@ Status check_single_instance(const std::vector<Candidate>& candidates) {
       fmt::join(instance_ids, " and "));
 }
 
-// A wiped node has another id, and so denies nothing.
-bool is_denied_by_logs(const ClusterState& state, const std::vector<NodeKnowledge>& nodes) {
-  const auto is_denied = [&](const RoleInstance& log) {
-    return std::ranges::any_of(nodes, [&](const NodeKnowledge& node) {
-      return node.accepted.node.id == log.node.id && node.published.has_opened_logs &&
-             std::ranges::count(node.published.logs, log.service) == 0;
-    });
-  };
-  return !state.generations.empty() &&
-         std::ranges::all_of(state.generations.back().log_groups, [&](const LogGroup& group) {
-           return std::ranges::all_of(group.replicas, is_denied);
+Status check_single_history(const std::vector<NodeKnowledge>& nodes) {
+  for (const NodeKnowledge& left : nodes) {
+    for (const NodeKnowledge& right : nodes) {
+      if (!left.published || !right.published ||
+          !have_histories_forked(left.published->state.history, right.published->state.history)) {
+        continue;
+      }
+      return make_error(
+          ErrorCode::history_diverged,
+          "the histories of the nodes {} and {} have forked; stop the nodes of the history to "
+          "abandon",
+          left.accepted.node.address.to_string(), right.accepted.node.address.to_string());
+    }
+  }
+  return {};
+}
+
+bool is_superseded(const NodeKnowledge& node, const std::vector<NodeKnowledge>& nodes) {
+  return node.published && std::ranges::any_of(nodes, [&](const NodeKnowledge& other) {
+           if (!other.published ||
+               other.published->state.instance_id != node.published->state.instance_id)
+             return false;
+           const IncarnationRelation relation = compare_with_history(
+               node.published->state.history.get_position(), other.published->state.history);
+           return relation == IncarnationRelation::must_fence ||
+                  relation == IncarnationRelation::must_wait;
          });
 }
 
 }  // namespace
 
+Result<std::vector<NodeKnowledge>> omit_superseded_nodes(const std::vector<NodeKnowledge>& nodes,
+                                                         const VoterSet& coordinators) {
+  std::vector<NodeKnowledge> current_nodes;
+  for (const NodeKnowledge& node : nodes) {
+    if (!is_superseded(node, nodes)) {
+      current_nodes.push_back(node);
+    } else if (contains_node(coordinators, node.accepted.node.id)) {
+      return make_error(ErrorCode::history_diverged,
+                        "node {} has missed a restore or a forced command; name other nodes, or "
+                        "start it with an empty data directory",
+                        node.accepted.node.address.to_string());
+    }
+  }
+  return current_nodes;
+}
+
+bool extends_published_values(const History& history, const std::vector<NodeKnowledge>& nodes) {
+  return std::ranges::all_of(nodes, [&](const NodeKnowledge& node) {
+    return !node.published ||
+           may_follow_history(node.published->state.history.get_position(), history);
+  });
+}
+
 Result<RegisterValue> choose_forced_value(const std::vector<NodeKnowledge>& nodes) {
-  std::vector<Candidate> candidates = list_candidates(nodes);
-  CIRRUS_RETURN_IF_ERROR(check_single_instance(candidates));
-  if (candidates.empty()) {
+  const std::vector<const RegisterValue*> values = list_values(nodes);
+  CIRRUS_RETURN_IF_ERROR(check_single_instance(values));
+  CIRRUS_RETURN_IF_ERROR(check_single_history(nodes));
+  // An earlier forced change may have put a stale state first.
+  const auto current = std::ranges::find_if(values, [&](const RegisterValue* value) {
+    return extends_published_values(value->state.history, nodes);
+  });
+  if (current == values.end()) {
     return make_error(ErrorCode::unavailable,
                       "no running node holds a cluster state; name a node that has its old disk");
   }
-  const auto is_usable = [&](const Candidate& candidate) {
-    return !is_denied_by_logs(candidate.value->state, nodes);
-  };
-
-  const auto newest_published = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
-    return candidate.is_published && is_usable(candidate);
-  });
-  if (newest_published != candidates.end()) {
-    const RegisterValue& current = *newest_published->value;
-    const auto is_abandoned = [&](const Candidate& candidate) {
-      return candidate.value->is_abandoned_by(current);
-    };
-    const bool is_epoch_disputed = std::ranges::any_of(nodes, [&](const NodeKnowledge& node) {
-      return contains_node(current.membership.coordinators, node.accepted.node.id) &&
-             contradicts_epoch(node.accepted.state, current);
-    });
-    for (const Candidate& other : candidates) {
-      if (!other.is_published || !is_abandoned(other) || !is_usable(other)) continue;
-      if (!is_epoch_disputed && current.membership.has_later_epoch(other.value->membership))
-        continue;
-      return make_error(ErrorCode::history_diverged,
-                        "the histories of the nodes {} and {} have forked; stop the nodes of the "
-                        "history to abandon",
-                        newest_published->holder.to_string(), other.holder.to_string());
-    }
-    std::erase_if(candidates, is_abandoned);
+  if (current != values.begin()) {
+    CIRRUS_PROBE("a forced change replaces the stale state of an earlier one");
   }
-
-  // The order alone does not find the newest state, because an earlier forced change may have put a
-  // stale state first.
-  const ClusterState* state = nullptr;
-  for (const Candidate& candidate : candidates) {
-    const ClusterState& other = candidate.value->state;
-    if (state == nullptr) {
-      if (is_usable(candidate)) state = &other;
-    } else if (candidate.is_published && get_last_generation(other) > get_last_generation(*state) &&
-               !have_histories_forked(other.history, state->history) && is_usable(candidate)) {
-      CIRRUS_PROBE("a forced change replaces the stale state of an earlier one");
-      state = &other;
-    }
-  }
-  if (state == nullptr) {
-    return make_error(
-        ErrorCode::unavailable,
-        "no log node of generation {} has its log; start the nodes with their "
-        "current disks, or else stop every node and restore snapshots of one instant "
-        "again, because a node that runs during a restore may overwrite the restored state",
-        get_last_generation(candidates.front().value->state));
-  }
-  RegisterValue value = *candidates.front().value;
-  const VoterSet coordinators = value.state.coordinators;
-  value.state = *state;
-  value.state.coordinators = coordinators;
-  value.rejected_timelines.clear();
-  for (const Candidate& candidate : candidates) {
-    const ClusterState& other = candidate.value->state;
-    if (get_last_generation(other) <= get_last_generation(*state) || is_usable(candidate)) continue;
-    const Version timeline = other.generations.back().start_version;
-    if (std::ranges::count(value.rejected_timelines, timeline) == 0) {
-      value.rejected_timelines.push_back(timeline);
-    }
-  }
+  RegisterValue value = *values.front();
+  value.state = (*current)->state;
+  value.state.coordinators = values.front()->state.coordinators;
   return value;
 }
 

@@ -10,6 +10,15 @@ namespace {
 constexpr Duration kMinWaitDuration = 5s;
 constexpr Duration kPollInterval = 500ms;
 
+bool has_caught_up_majority(const RegisterSurvey& survey) {
+  if (!survey.newest_state.value.has_value()) return false;
+  QuorumCounter quorum(survey.newest_state.value->get_voter_sets());
+  for (const ReadRegisterReply& reply : survey.replies) {
+    if (reply.is_caught_up) quorum.record_success(reply.node);
+  }
+  return quorum.is_reached();
+}
+
 std::optional<CoordinatorReplacement> plan_replacement(
     const RegisterValue& value, const std::vector<ReadRegisterReply>& replies) {
   const VoterSet& voters = value.membership.coordinators;
@@ -44,7 +53,7 @@ Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(rpc::Transpor
   while (true) {
     const RegisterSurvey listed =
         co_await survey_register(transport, cluster_file.coordinators, SurveyExtent::majority);
-    if (find_current_state(listed.replies).value.has_value()) co_return std::nullopt;
+    if (has_caught_up_majority(listed)) co_return std::nullopt;
     if (transport.get_runtime().get_time() < deadline) {
       co_await sleep_for(kPollInterval);
       continue;

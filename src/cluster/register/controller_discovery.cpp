@@ -13,19 +13,6 @@ constexpr Duration kAnswerTimeout = 1500ms;
 // How long to wait for the other coordinators when a majority has answered but disagrees.
 constexpr Duration kStragglerTimeout = 100ms;
 
-// How long silent addresses in an outdated cluster file delay the use of other coordinators.
-constexpr Duration kContradictionTimeout = 600ms;
-
-// Whether `node`, which has answered with `state`, is a coordinator of a set that neither equals
-// `coordinators` nor is changing.
-bool is_coordinator_of_other_set(const Address& node, const ElectionState& state,
-                                 const std::vector<Address>& coordinators) {
-  if (!state.membership.has_value()) return false;
-  const std::vector<Address> members = get_addresses(state.membership->coordinators);
-  return std::ranges::count(members, node) > 0 &&
-         !std::ranges::is_permutation(members, coordinators) && state.next_coordinators.empty();
-}
-
 }  // namespace
 
 ControllerDiscovery::ControllerDiscovery(rpc::Transport& transport, ClusterFile cluster_file,
@@ -71,64 +58,6 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
   co_return nominee->address;
 }
 
-Task<bool> ControllerDiscovery::is_contradicted_by_majority(std::vector<Address> coordinators) {
-  if (std::ranges::is_permutation(coordinators, cluster_file_.coordinators)) co_return false;
-  CallSet<Address, ElectionState> calls(transport_.get_runtime(), kContradictionTimeout);
-  const auto send_request = [&](const Address& node) {
-    calls.add(node, transport_.call({node, kCoordinatorService}, GetElectionRequest{}));
-  };
-  const std::vector<Address> listed_nodes = cluster_file_.coordinators;
-  std::ranges::for_each(listed_nodes, send_request);
-  const size_t required_count = get_majority_size(listed_nodes.size());
-  HashSet<Address> queried_addresses(listed_nodes.begin(), listed_nodes.end());
-  HashSet<Address> retried_addresses;
-  // Both count only `listed_nodes`.
-  size_t pending_count = listed_nodes.size();
-  size_t contradiction_count = 0;
-  HashMap<uint64_t, size_t> counts_by_membership;
-  // Of a set whose own majority confirms it. A minority can have missed its replacement.
-  std::optional<uint64_t> epoch;
-  while (contradiction_count < required_count || !epoch.has_value()) {
-    if (contradiction_count + pending_count < required_count) co_return false;
-    const auto completion = co_await calls.read_next();
-    if (!completion.has_value()) co_return false;
-    const auto& [node, state] = *completion;
-    if (state.has_error(ErrorCode::connection_failed) && retried_addresses.insert(node).second) {
-      send_request(node);
-      continue;
-    }
-    const bool is_listed = std::ranges::count(listed_nodes, node) > 0;
-    if (is_listed) --pending_count;
-    if (!state.is_ok() || !is_coordinator_of_other_set(node, *state, coordinators)) continue;
-    if (is_listed) ++contradiction_count;
-    const Membership membership = state->membership.value_or(Membership());
-    if (++counts_by_membership[membership.number] >=
-        get_majority_size(membership.coordinators.size())) {
-      epoch = membership.get_epoch();
-    }
-    for (const NodeInfo& member : membership.coordinators) {
-      if (queried_addresses.insert(member.address).second) send_request(member.address);
-    }
-  }
-  const bool is_superseded = co_await has_later_epoch(std::move(coordinators), epoch.value_or(0));
-  co_return !is_superseded;
-}
-
-Task<bool> ControllerDiscovery::has_later_epoch(std::vector<Address> coordinators, uint64_t epoch) {
-  CallSet<Address, ElectionState> calls(transport_.get_runtime(), kAnswerTimeout);
-  for (const Address& node : coordinators) {
-    calls.add(node, transport_.call({node, kCoordinatorService}, GetElectionRequest{}));
-  }
-  while (const auto completion = co_await calls.read_next()) {
-    const Result<ElectionState>& state = completion->result;
-    if (!state.is_ok() || !state->membership.has_value()) continue;
-    if (std::ranges::is_permutation(get_addresses(state->membership->coordinators), coordinators)) {
-      co_return state->membership->get_epoch() > epoch;
-    }
-  }
-  co_return false;
-}
-
 Status ControllerDiscovery::check_instance(uint64_t confirmed_id) const {
   const uint64_t own_id = transport_.get_instance_id();
   if (own_id == 0 || confirmed_id == 0 || own_id == confirmed_id) return {};
@@ -136,6 +65,11 @@ Status ControllerDiscovery::check_instance(uint64_t confirmed_id) const {
                     "cluster '{}' has been created again: this process has used instance {:x}, but "
                     "the coordinators run instance {:x}; open the database again",
                     cluster_file_.cluster_id, own_id, confirmed_id);
+}
+
+void ControllerDiscovery::update_incarnation(const ClusterIncarnation& incarnation) {
+  if (std::exchange(cluster_file_.incarnation, incarnation) == incarnation) return;
+  if (on_change_) on_change_(cluster_file_);
 }
 
 void ControllerDiscovery::update_coordinators(std::vector<Address> coordinators) {

@@ -10,7 +10,8 @@ namespace cirrus {
 // Finds the elected controller through the coordinators, for nodes, clients and tools.
 class ControllerDiscovery {
  public:
-  // Called with each new coordinator set, so that the owner can rewrite its cluster file.
+  // Called with each new coordinator set or incarnation, so that the owner can rewrite its cluster
+  // file.
   using ChangeCallback = std::function<void(const ClusterFile&)>;
 
   ControllerDiscovery(rpc::Transport& transport, ClusterFile cluster_file,
@@ -23,19 +24,14 @@ class ControllerDiscovery {
   // that names the cause.
   Task<Result<Address>> find_controller();
 
-  // Whether a majority of the cluster file's addresses are coordinators of another set than
-  // `coordinators`, a majority of that set confirms it, and no forced change has superseded them.
-  // `coordinators` are then outdated, or belong to a forked history. Sends no request if they are
-  // those of the cluster file.
-  Task<bool> is_contradicted_by_majority(std::vector<Address> coordinators);
-
   // Adopts the coordinators of a view that is newer than all earlier ones.
   void update_coordinators(std::vector<Address> coordinators);
+
+  void update_incarnation(const ClusterIncarnation& incarnation);
 
   const ClusterFile& get_cluster_file() const { return cluster_file_; }
 
  private:
-  Task<bool> has_later_epoch(std::vector<Address> coordinators, uint64_t epoch);
   Status check_instance(uint64_t confirmed_id) const;
 
   rpc::Transport& transport_;

@@ -88,6 +88,11 @@ std::vector<const ElectionState*> ElectionTally::get_coordinator_states() const 
   return states;
 }
 
+bool ElectionTally::has_announced(const Address& address, const Membership& membership) const {
+  const auto state = states_.find(address);
+  return state != states_.end() && state->second.membership == membership;
+}
+
 bool ElectionTally::has_answers_of_majority() const {
   return membership_.has_value() && get_coordinator_states().size() >= get_required_count();
 }

@@ -33,6 +33,7 @@ class ElectionTally {
   uint64_t get_confirmed_instance_id() const { return confirmed_instance_id_; }
 
   bool has_answers_of_majority() const;
+  bool has_announced(const Address& address, const Membership& membership) const;
 
   // Whether a coordinator nominates a worse candidate, and so has not received `candidacy`.
   bool is_undelivered(const Candidacy& candidacy) const;

@@ -38,9 +38,6 @@ Task<Status> RegisterClient::find_newest_value() {
   }
   const RegisterSurvey survey =
       co_await survey_register(transport_, std::move(addresses), SurveyExtent::majority);
-  if (known_state_.value.has_value() && is_value_abandoned(*known_state_.value, survey.replies)) {
-    known_state_.value.reset();
-  }
   known_state_.merge(survey.newest_state);
   if (known_state_.value.has_value()) co_return Status();
   if (!survey.errors.empty())

@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "cluster/call_set.h"
-#include "protocol/history_fork.h"
 
 namespace cirrus {
 namespace {
@@ -26,17 +25,6 @@ size_t count_members(const VoterSet& voters, const std::set<NodeInfo>& nodes) {
 
 uint64_t get_epoch(const RegisterState& state) {
   return state.value.has_value() ? state.value->membership.get_epoch() : 0;
-}
-
-bool has_abandoned_value(const ReadRegisterReply& reply,
-                         const std::vector<ReadRegisterReply>& replies) {
-  return reply.state.value.has_value() && is_value_abandoned(*reply.state.value, replies);
-}
-
-bool has_contradiction(const std::vector<ReadRegisterReply>& replies) {
-  return std::ranges::any_of(replies, [&](const ReadRegisterReply& reply) {
-    return reply.state.value.has_value() && is_value_contradicted(*reply.state.value, replies);
-  });
 }
 
 Error make_no_quorum_error(const QuorumCounter& quorum) {
@@ -72,11 +60,6 @@ Task<Result<std::vector<Vote>>> collect_votes(rpc::Transport& transport, VoteReq
          get_epoch(known_state) != epoch)) {
       CIRRUS_PROBE("a claim reads another membership");
       co_return make_error(ErrorCode::ballot_superseded, "the coordinators have changed");
-    }
-    if (is_claim && known_state.value &&
-        contradicts_value(reply->state, reply->published_history, *known_state.value)) {
-      quorum.record_failure(voter, "holds another history");
-      continue;
     }
     if (reply->is_granted) {
       CIRRUS_ASSERT(reply->state.promise.number >= request.ballot.number,
@@ -176,107 +159,14 @@ Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Addr
       continue;
     }
     const bool has_value = reply->state.value.has_value();
+    survey.newest_state.merge(reply->state);
     survey.replies.push_back(*std::move(reply));
     if (has_value && extent == SurveyExtent::majority) {
-      // The remaining replies may show that a contradicted value is abandoned.
-      if (++value_count >= get_majority_size(addresses.size()) &&
-          !has_contradiction(survey.replies)) {
-        break;
-      }
+      if (++value_count >= get_majority_size(addresses.size())) break;
       calls.shorten_timeout(kStragglerTimeout);
     }
   }
-  survey.newest_state = merge_replies(survey.replies);
   co_return survey;
-}
-
-bool contradicts_epoch(const RegisterState& state, const RegisterValue& value) {
-  return state.value.has_value() && value.membership.has_later_epoch(state.value->membership) &&
-         have_histories_forked(state.value->state.history, value.state.history);
-}
-
-bool contradicts_value(const RegisterState& state, const History& published_history,
-                       const RegisterValue& value) {
-  if (contradicts_epoch(state, value)) return true;
-  return state.value.has_value() && state.value->get_order() <= value.get_order() &&
-         have_histories_forked(state.value->state.history, value.state.history) &&
-         have_histories_forked(published_history, value.state.history);
-}
-
-bool is_value_contradicted(const RegisterValue& value,
-                           const std::vector<ReadRegisterReply>& replies) {
-  return std::ranges::any_of(replies, [&](const ReadRegisterReply& reply) {
-    return contradicts_value(reply.state, reply.published_history, value);
-  });
-}
-
-bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegisterReply>& replies) {
-  QuorumCounter quorum(value.get_voter_sets());
-  for (const ReadRegisterReply& reply : replies) {
-    if (reply.is_caught_up && contradicts_value(reply.state, reply.published_history, value)) {
-      quorum.record_failure(reply.node, {});
-    }
-  }
-  return quorum.is_unreachable();
-}
-
-bool holds_conflicting_branch(const RegisterState& state, const History& published_history,
-                              const History& other) {
-  return state.value.has_value() && has_conflicting_branch(state.value->state.history, other) &&
-         has_conflicting_branch(published_history, other);
-}
-
-Task<bool> may_branch_be_current(rpc::Transport& transport, RegisterValue value, History other) {
-  if (!has_conflicting_branch(value.state.history, other)) co_return false;
-  QuorumCounter quorum(value.get_voter_sets());
-  CallSet<NodeInfo, ReadRegisterReply> calls(transport.get_runtime(), kRoundTimeout);
-  for (const NodeInfo& voter : quorum.get_voters()) {
-    calls.add(voter, transport.call({voter.address, kCoordinatorService}, ReadRegisterRequest{}));
-  }
-  bool may_have_holder = false;
-  while (const auto completion = co_await calls.read_next()) {
-    const auto& [voter, reply] = *completion;
-    if (!reply.is_ok()) {
-      may_have_holder = true;
-      continue;
-    }
-    const std::optional<RegisterValue>& stored = reply->state.value;
-    if (reply->node.id == voter.id &&
-        holds_conflicting_branch(reply->state, reply->published_history, other)) {
-      quorum.record_success(voter);
-      may_have_holder = true;
-    } else if (reply->node.id != voter.id ||
-               (stored && (stored->membership.has_later_epoch(value.membership) ||
-                           have_histories_forked(stored->state.history, value.state.history)))) {
-      quorum.record_failure(voter, {});
-    }
-    if (quorum.is_reached()) co_return true;
-    if (quorum.is_unreachable()) co_return false;
-  }
-  co_return may_have_holder;
-}
-
-RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies) {
-  RegisterState state;
-  for (const ReadRegisterReply& reply : replies) {
-    if (reply.is_caught_up && !has_abandoned_value(reply, replies)) state.merge(reply.state);
-  }
-  if (!state.value.has_value()) return {};
-  QuorumCounter quorum(state.value->get_voter_sets());
-  for (const ReadRegisterReply& reply : replies) {
-    if (reply.is_caught_up) quorum.record_success(reply.node);
-  }
-  return quorum.is_reached() ? state : RegisterState();
-}
-
-RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies) {
-  const RegisterState current_state = find_current_state(replies);
-  RegisterState state = current_state;
-  for (const ReadRegisterReply& reply : replies) {
-    if (has_abandoned_value(reply, replies)) continue;
-    if (!reply.state.is_abandoned_by(current_state)) state.merge(reply.state);
-  }
-  return state;
 }
 
 Result<VoterSet> identify_nodes(const RegisterSurvey& survey) {

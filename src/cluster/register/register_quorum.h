@@ -49,46 +49,13 @@ struct RegisterSurvey {
 };
 
 enum class SurveyExtent : uint8_t {
-  majority,  // Ends once a majority of the addresses has returned values without a contradiction.
+  majority,  // Ends once a majority of the addresses has returned values.
   all,
 };
 
 // Reads the state at each address, without a vote.
 Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Address> addresses,
                                      SurveyExtent extent);
-
-// Whether `state` holds an earlier epoch than `value`, of a history that has forked from it. Epochs
-// repeat after a restore, so such a node may be current, and supports `value` in no quorum.
-bool contradicts_epoch(const RegisterState& state, const RegisterValue& value);
-
-// Whether a node with `state` contradicts the epoch of `value`, or `value` would replace a
-// published history of the same epoch from which it has forked. Within one history, each higher
-// stamp extends every published value, so only a restore from snapshots causes the latter.
-bool contradicts_value(const RegisterState& state, const History& published_history,
-                       const RegisterValue& value);
-
-bool is_value_contradicted(const RegisterValue& value,
-                           const std::vector<ReadRegisterReply>& replies);
-
-// Whether so many of the coordinators of `value` have caught up and contradict it that the others
-// are no majority.
-bool is_value_abandoned(const RegisterValue& value, const std::vector<ReadRegisterReply>& replies);
-
-// Whether both the value and the view of a node have a branch that conflicts with `other`.
-bool holds_conflicting_branch(const RegisterState& state, const History& published_history,
-                              const History& other);
-
-// Whether `value` has a branch that conflicts with `other`, one of its coordinators holds such a
-// branch or does not answer, and so few have left that branch that it may have a majority.
-Task<bool> may_branch_be_current(rpc::Transport& transport, RegisterValue value, History other);
-
-// Merges the states of the nodes that have caught up. Returns an empty state unless they include a
-// majority of each voter set of the result, because a minority's value may never have been chosen.
-RegisterState find_current_state(const std::vector<ReadRegisterReply>& replies);
-
-// Merges the states, except those of an abandoned epoch and those that find_current_state(replies)
-// has abandoned, which may have any stamp.
-RegisterState merge_replies(const std::vector<ReadRegisterReply>& replies);
 
 // Requires every surveyed node to have answered.
 Result<VoterSet> identify_nodes(const RegisterSurvey& survey);

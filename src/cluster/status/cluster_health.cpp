@@ -52,7 +52,6 @@ class HealthAssessment {
       add_problem("No read version can be obtained: {}", probe_status.get_error().to_string());
     }
     if (!status_.view) return;
-    if (status_.controller) report_conflicting_nodes(status_.controller->conflicting_nodes);
     check_coordinators();
     if (status_.controller) check_coordinator_count(status_.controller->planned_coordinator_count);
     for (const Generation& generation : status_.view->state.generations) check_logs(generation);
@@ -88,16 +87,6 @@ class HealthAssessment {
                 recovery.attempt_count, recovery.waiting_for);
     if (!recovery.last_error.empty())
       add_problem("The last attempt failed: {}", recovery.last_error);
-  }
-
-  void report_conflicting_nodes(const std::vector<Address>& nodes) {
-    for (const Address& node : nodes) {
-      add_problem(
-          "Node {} is refused, because it has a forked history that may be the current one, as "
-          "after a restore from snapshots; stop the nodes of the history to abandon, give them "
-          "empty data directories, and restart the others",
-          node.to_string());
-    }
   }
 
   // This and the other find_*_defect() functions return an empty string for a sound replica.

@@ -6,6 +6,7 @@
 
 #include "cluster/register/controller_discovery.h"
 #include "cluster/status/cluster_health.h"
+#include "cluster/status/excluded_nodes.h"
 #include "protocol/proxy_messages.h"
 #include "runtime/combinators.h"
 
@@ -68,12 +69,14 @@ class StatusCollector {
     add_referenced_nodes(status_, nodes_);
     if (options_.include_metrics || !status_.controller)
       co_await describe_nodes(list_node_addresses());
+    const std::vector<std::string> exclusions = co_await query_exclusions();
     const Status probe_status = co_await probe_read_version();
     if (probe_status.is_ok()) co_await describe_load();
     if (probe_status.is_ok() && options_.include_largest_tenants) co_await find_largest_tenants();
 
     status_.nodes = sort_by_address(std::move(nodes_));
     assess_health(status_, probe_status);
+    std::ranges::copy(exclusions, std::back_inserter(status_.problems));
     co_return std::move(status_);
   }
 
@@ -125,6 +128,7 @@ class StatusCollector {
   Task<> describe_node(Address address) {
     Result<DescribeNodeReply> reply =
         co_await send_request({address, kNodeService}, DescribeNodeRequest{});
+    if (reply.has_error(ErrorCode::unknown_service)) roleless_addresses_.insert(address);
     if (!reply.is_ok()) co_return;
     ObservedNode& node = nodes_[reply->report.node.id];
     node.report = std::move(reply->report);
@@ -133,6 +137,20 @@ class StatusCollector {
     if (reply->view && (!status_.view || status_.view->id < reply->view->id)) {
       status_.view = std::move(reply->view);
     }
+  }
+
+  // It skips the coordinators whose silence has already cost a timeout, or is known.
+  Task<std::vector<std::string>> query_exclusions() {
+    std::set<Address> addresses = roleless_addresses_;
+    const std::vector<Address>& coordinators = discovery_.get_cluster_file().coordinators;
+    for (const auto& [id, node] : nodes_) {
+      const Address& address = node.report.node.address;
+      if (node.is_alive && std::ranges::count(coordinators, address) > 0) addresses.insert(address);
+    }
+    return describe_excluded_nodes(
+        transport_, std::move(addresses),
+        status_.controller ? std::optional(status_.controller->address) : std::nullopt,
+        options_.request_timeout);
   }
 
   Task<Status> probe_read_version() {
@@ -166,6 +184,7 @@ class StatusCollector {
   ClusterStatus status_;
   NodeMap nodes_;
   std::set<Address> described_addresses_;
+  std::set<Address> roleless_addresses_;  // Of processes that are fenced, or are still starting.
 };
 
 bool is_role_active(const ClusterStatus& status, const NodeReport& report, const RoleHealth& role) {

@@ -53,6 +53,13 @@ std::string describe_remaining_data(const ClusterStatus& status, NodeId node) {
   return silence < kInspectionTimeout ? "down, but may be restarting" : "";
 }
 
+// Disk formats 1 and 2 have no lineage, and record only a forced recovery as an operator's command.
+bool has_abandoned_history(const History& history) {
+  const std::vector<Incarnation>& incarnations = history.lineage.incarnations;
+  return history.forced_timeline.start_version != 0 ||
+         (!incarnations.empty() && incarnations.back().cause != IncarnationCause::creation);
+}
+
 }  // namespace
 
 bool contains_node(const std::vector<DrainTarget>& targets, const NodeInfo& node) {
@@ -76,7 +83,7 @@ std::vector<NodeInfo> select_nodes(const ClusterStatus& status,
 std::vector<NodeInfo> select_nodes_to_drain(const ClusterStatus& status,
                                             const std::vector<DrainTarget>& targets) {
   std::vector<NodeInfo> nodes = select_nodes(status, targets);
-  if (!status.view || status.view->state.history.branch_version != 0) return nodes;
+  if (!status.view || has_abandoned_history(status.view->state.history)) return nodes;
   std::vector<DrainTarget> empty_targets = targets;
   std::erase_if(empty_targets,
                 [&](const DrainTarget& target) { return !select_nodes(status, {target}).empty(); });
@@ -124,15 +131,6 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
     if (team.team.find_member(node) == nullptr) continue;
     blockers.insert(fmt::format("member of team {} ({} shards)", team.team.id, team.shard_count));
   }
-  // As the controller, a node of 0.2.0 would give logs to retired nodes.
-  for (const ObservedNode& other : status.nodes) {
-    const NodeInfo& info = other.report.node;
-    const bool has_left = !other.is_alive && status.view->state.configuration.is_drained(info.id);
-    if (has_left || other.report.software_version != "0.2.0") continue;
-    blockers.insert(fmt::format("{} runs version 0.2.0; upgrade it{}", info.address.to_string(),
-                                other.is_alive ? "" : ", or drain it if it will not return"));
-    break;
-  }
   if (!blockers.empty()) return {blockers.begin(), blockers.end()};
   std::string remaining_data = describe_remaining_data(status, node);
   if (remaining_data.empty()) return {};
@@ -142,7 +140,7 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
 Status check_targets_are_known(const History& history, const std::vector<DrainTarget>& targets,
                                const std::vector<NodeInfo>& nodes) {
   // A node that joined in a lost history has left no record on the disks that remain.
-  if (history.branch_version == 0) return {};
+  if (!has_abandoned_history(history)) return {};
   for (const DrainTarget& target : targets) {
     std::vector<std::string> addresses;
     for (const NodeInfo& node : nodes) {
@@ -151,8 +149,8 @@ Status check_targets_are_known(const History& history, const std::vector<DrainTa
     if (std::ranges::count(addresses, target.address) > 0) continue;
     return make_error(
         ErrorCode::operation_failed,
-        "{} '{}' must not be wiped as a whole: a recovery may have lost commits, as after a "
-        "restore or a restart of all logs, and a node that joined before it may be down with their "
+        "{} '{}' must not be wiped as a whole: a restore or a forced command may have lost "
+        "commits, and a node that joined before it may be down with their "
         "last copy and unknown to the cluster; run `cirruskv drain` with the HOST:PORT of every "
         "data directory there, of which the cluster knows {}",
         target.zone.empty() ? "host" : "zone", escape_bytes(target.address + target.zone),

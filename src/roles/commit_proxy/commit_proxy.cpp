@@ -192,7 +192,7 @@ class CommitProxy final : public Role {
     const rpc::ReleaseMemoryMessage message{commit.responder.get_connection_id(), commit.tenant,
                                             commit.responder.release_payload()};
     if (message.payload_bytes < context_.transport.get_options().min_reserved_request_bytes) return;
-    context_.transport.send({context_.node.address, rpc::kReservationService}, message);
+    context_.transport.send({context_.node.address, kReservationService}, message);
   }
 
   void send_output() {

@@ -52,7 +52,6 @@ class Controller final : public Role {
         tasks_(context.runtime.get_scheduler()) {
     if (context.views.get() != nullptr) registry_.adopt_proxy_counts(*context.views.get());
     sessions_.add_handlers(service_);
-    service_.add_handler(&conflicts_, &HistoryConflictMonitor::handle_conflict);
     service_.add_handler(this, &Controller::handle_list_nodes);
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);
@@ -180,8 +179,10 @@ class Controller final : public Role {
   }
 
   Task<> wait_for_history_conflict(Fault& fault) {
-    while (!conflicts_.get_conflicting_node()) co_await nodes_changed_.wait();
-    fault = {"a second controller runs a forked history"};
+    while (history_guard_.find_later_node() == nullptr && !history_guard_.is_claim_superseded()) {
+      co_await sleep_for(options_.maintenance_interval);
+    }
+    fault = {"a node has a cluster state that the controller lacks"};
   }
 
   Task<RecoveredGeneration> run_recovery(Fault fault) {
@@ -192,7 +193,7 @@ class Controller final : public Role {
       CIRRUS_PROBE("consecutive generations commit nothing");
       co_await sleep_for(apply_backoff(kRepeatedStallDelay, stalled_generation_count_ - 2));
     }
-    recovery_.emplace(context_, recovery_status_, acceptances_, conflicts_);
+    recovery_.emplace(context_, recovery_status_, acceptances_, history_guard_);
     // A commit precedes each such resignation, or a slow network would end every term in turn.
     TaskGroup pings(context_.runtime.get_scheduler());
     if (has_last_generation_committed_) pings.spawn(resign_if_zones_are_unreachable());
@@ -253,15 +254,13 @@ class Controller final : public Role {
 
   Result<ControllerStatus> handle_get_status(ControllerStatusRequest /*request*/) {
     const Metadata& metadata = context_.metadata.get_metadata();
-    ControllerStatus status{
-        .address = context_.node.address,
-        .recovery = recovery_status_,
-        .nodes = list_nodes(),
-        .metadata_position = context_.metadata.get_position(),
-        .teams = summarize_teams(metadata),
-        .tenant_count = metadata.get_tenant_names().size(),
-        .time = store_.get_time(),
-        .conflicting_nodes = sessions_.get_history_guard().list_conflicting_nodes()};
+    ControllerStatus status{.address = context_.node.address,
+                            .recovery = recovery_status_,
+                            .nodes = list_nodes(),
+                            .metadata_position = context_.metadata.get_position(),
+                            .teams = summarize_teams(metadata),
+                            .tenant_count = metadata.count_visible_tenants(),
+                            .time = store_.get_time()};
     if (publisher_.get_view() != nullptr) {
       status.view = *publisher_.get_view();
       status.planned_coordinator_count =
@@ -271,23 +270,8 @@ class Controller final : public Role {
       status.committed_version = supervisor_->get_detector().get_committed_version();
     } else {
       status.recovery.duration = context_.runtime.get_time() - recovery_start_time_;
-      if (status.recovery.phase == RecoveryPhase::recruit)
-        status.recovery.waiting_for += describe_refused_nodes();
     }
     return status;
-  }
-
-  // Such nodes join only once a view is published, so the recovery cannot recruit them.
-  std::string describe_refused_nodes() const {
-    std::vector<std::string> addresses;
-    for (const Address& node : sessions_.get_history_guard().list_waiting_nodes()) {
-      addresses.push_back(node.to_string());
-    }
-    if (addresses.empty()) return {};
-    return fmt::format(
-        "; the nodes {} have an abandoned history, and get no role in this recovery; restart them, "
-        "and start new nodes with the missing roles at other addresses",
-        fmt::join(addresses, ", "));
   }
 
   Task<Result<ClusterConfiguration>> handle_configure(ConfigureRequest request) {
@@ -366,9 +350,9 @@ class Controller final : public Role {
   Condition nodes_changed_;
   ControllerContext context_;
   ViewPublisher publisher_;
-  HistoryConflictMonitor conflicts_{context_, publisher_};
+  HistoryGuard history_guard_{context_, publisher_};
   RecoveryStatus recovery_status_;
-  NodeSessions sessions_{context_, publisher_, conflicts_, recovery_status_};
+  NodeSessions sessions_{context_, publisher_, history_guard_, recovery_status_};
   StallMonitor stalls_{context_};
 
   PlanAcceptances acceptances_;

@@ -29,11 +29,10 @@ void NodeSessions::add_handlers(rpc::Service& service) {
 Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
                                           rpc::StreamWriter<ClusterView> writer) {
   const NodeInfo node = request.report.node;
-  Status admitted = co_await history_guard_.check_node(request.report);
-  if (admitted.is_ok()) admitted = co_await history_guard_.check_branch(request.report);
-  if (admitted.is_ok()) admitted = co_await check_new_process(request.report);
+  Status admitted = co_await check_new_process(request.report);
   if (admitted.is_ok()) admitted = co_await check_previous_address(request.report);
   if (admitted.is_ok()) admitted = context_.registry.check_address(request.report);
+  if (admitted.is_ok()) admitted = history_guard_.check_node(request.report);
   if (admitted.has_error(ErrorCode::duplicate_node) ||
       admitted.has_error(ErrorCode::history_diverged)) {
     context_.runtime.log(Severity::warning, "node_refused", "{}", admitted.get_error().message);
@@ -52,11 +51,8 @@ Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
 }
 
 Task<> NodeSessions::send_views(rpc::StreamWriter<ClusterView>& writer, NodeReport report) {
-  co_await race(wait_for_suitable_view(report), writer.wait_until_closed());
-  if (writer.is_closed()) co_return;
-  // The node may have registered before the first view.
-  const Status admitted = co_await history_guard_.check_branch(std::move(report));
-  if (admitted.is_ok()) co_await publisher_.serve_node(writer);
+  co_await race(wait_for_suitable_view(std::move(report)), writer.wait_until_closed());
+  if (!writer.is_closed()) co_await publisher_.serve_node(writer);
 }
 
 Task<> NodeSessions::wait_for_suitable_view(NodeReport report) {
@@ -87,6 +83,7 @@ bool NodeSessions::may_logs_have_failed(const NodeReport& report, Duration time)
 // recovery that can recruit must not withhold the view, because a full disk needs it to delete
 // retired logs.
 bool NodeSessions::must_withhold_view(const NodeReport& report) const {
+  if (!history_guard_.may_take_view(report)) return true;
   if (!publisher_.has_generation_ended() || report.view_id != ViewId{}) return false;
   return report.newest_generation < publisher_.get_view()->get_generation().id &&
          find_recoverable_generation(recovery_, context_.store.get_state()) == 0;
@@ -133,10 +130,7 @@ void NodeSessions::handle_heartbeat(HeartbeatMessage message) {
 }
 
 Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequest request) {
-  if (history_guard_.is_refused(request.report) ||
-      history_guard_.would_lose_branch(request.report)) {
-    return make_error(ErrorCode::history_diverged, "the node belongs to an abandoned history");
-  }
+  CIRRUS_RETURN_IF_ERROR(history_guard_.check_node(request.report));
   const NodeRecord* record = context_.registry.find_node(request.report.node.id);
   const bool has_reported = record != nullptr && record->report.boot_id == request.report.boot_id;
   const bool can_confirm_view =

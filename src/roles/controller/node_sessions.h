@@ -13,15 +13,13 @@ namespace cirrus::controller {
 class NodeSessions {
  public:
   NodeSessions(const ControllerContext& context, ViewPublisher& publisher,
-               HistoryConflictMonitor& conflicts, const RecoveryStatus& recovery)
+               const HistoryGuard& history_guard, const RecoveryStatus& recovery)
       : context_(context),
         publisher_(publisher),
         recovery_(recovery),
-        history_guard_(context, publisher, conflicts) {}
+        history_guard_(history_guard) {}
 
   void add_handlers(rpc::Service& service);
-
-  const HistoryGuard& get_history_guard() const { return history_guard_; }
 
  private:
   Task<> handle_register_node(RegisterNodeRequest request, rpc::StreamWriter<ClusterView> writer);
@@ -39,7 +37,7 @@ class NodeSessions {
   ControllerContext context_;
   ViewPublisher& publisher_;
   const RecoveryStatus& recovery_;
-  HistoryGuard history_guard_;
+  const HistoryGuard& history_guard_;
 };
 
 }  // namespace cirrus::controller

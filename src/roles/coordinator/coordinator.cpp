@@ -108,8 +108,10 @@ class CoordinatorRole final : public Coordinator {
   void update_membership() {
     const RegisterValue* value = find_publishable_value();
     std::vector<VoterSet> voter_sets;
-    if (value != nullptr && (!observed_membership_.has_value() ||
-                             value->membership.number >= observed_membership_->number)) {
+    if (register_.get_descendant_membership().has_value()) {
+      election_.set_membership(register_.get_descendant_membership(), {});
+    } else if (value != nullptr && (!observed_membership_.has_value() ||
+                                    value->membership.number >= observed_membership_->number)) {
       voter_sets = value->get_voter_sets();
       election_.set_membership(value->membership, value->is_joint()
                                                       ? get_addresses(value->state.coordinators)
@@ -157,12 +159,11 @@ class CoordinatorRole final : public Coordinator {
     }
   }
 
-  // Other nodes store only a new epoch or branch, by which a claimant tells their history.
+  // Other nodes store only a new epoch, which hides their logs from superseded controllers.
   void learn_published_value(const RegisterValue& published) {
     const std::optional<RegisterValue>& own = register_.get_replica().get_state().value;
     if (contains_node(published.state.coordinators, context_.node.id) ||
-        published.membership.get_epoch() > (own ? own->membership.get_epoch() : 0) ||
-        published.state.history.branch_version != (own ? own->state.history.branch_version : 0)) {
+        published.membership.get_epoch() > (own ? own->membership.get_epoch() : 0)) {
       register_.learn_value(published);
     }
   }

@@ -55,13 +55,6 @@ void RegisterReplica::merge_state(const RegisterState& state) {
       can_vote_on_value() && std::ranges::all_of(state_.value->get_voter_sets(), has_peers);
 }
 
-void RegisterReplica::discard_abandoned_value(const RegisterState& current) {
-  // After an adoption, this process may have voted for a value that is newer than `current`.
-  if (!adopted_sets_.empty() || !state_.is_abandoned_by(current)) return;
-  state_.value.reset();
-  merge_state(current);
-}
-
 bool RegisterReplica::claim(const Ballot& ballot) {
   if (ballot == state_.promise) return true;
   if (is_damaged_ || ballot.number <= state_.promise.number) return false;
@@ -70,21 +63,27 @@ bool RegisterReplica::claim(const Ballot& ballot) {
   return true;
 }
 
-bool RegisterReplica::write(const Ballot& ballot, const RegisterValue& value) {
+bool RegisterReplica::is_superseded(const Ballot& ballot, const RegisterValue& value) const {
   const uint64_t epoch = state_.value.has_value() ? state_.value->membership.get_epoch() : 0;
-  if (is_damaged_ || value.membership.get_epoch() < epoch) return false;
-  if (ballot.number < state_.promise.number) {
-    if (value.membership.get_epoch() > epoch) merge_state({ballot, value});
-    return false;
-  }
+  return std::pair(value.membership.get_epoch(), ballot.number) <
+         std::pair(epoch, state_.promise.number);
+}
+
+bool RegisterReplica::write(const Ballot& ballot, const RegisterValue& value) {
+  if (is_damaged_ || is_superseded(ballot, value)) return false;
+  const bool is_granted = ballot.number >= state_.promise.number;
   merge_state({ballot, value});
   CIRRUS_ASSERT(get_stamp() >= value.stamp);
-  return true;
+  return is_granted;
 }
 
 bool RegisterReplica::learn(const RegisterValue& value) {
   CIRRUS_ASSERT(is_caught_up_);
-  if (state_.value.has_value() && state_.value->is_abandoned_by(value)) state_.value.reset();
+  // A forced change that never began may have left a higher stamp in the same epoch.
+  if (state_.value.has_value() && !state_.value->membership.has_later_epoch(value.membership) &&
+      !state_.value->state.history.lineage.contains(value.state.history.lineage.get_id())) {
+    state_.value.reset();
+  }
   if (state_.value.has_value() && value.get_order() <= state_.value->get_order()) return false;
   const bool is_promised = value.stamp.ballot <= state_.promise.number;
   merge_state({is_promised ? state_.promise : Ballot{value.stamp.ballot}, value});

@@ -53,8 +53,8 @@ class RegisterReplica {
   // Accepts that the votes of a damaged file are lost. Only an operator may decide that.
   void discard_damaged_state() { is_damaged_ = was_damaged_ = false; }
 
-  // Replaces a value that `current` has abandoned. Requires: `current` covers every chosen value.
-  void discard_abandoned_value(const RegisterState& current);
+  // Whether write() would neither vote for `value` nor keep it.
+  bool is_superseded(const Ballot& ballot, const RegisterValue& value) const;
 
   // Both return whether the vote is granted. A value of an earlier epoch is always refused, and one
   // of a later epoch is kept even if its ballot is too low for a vote.

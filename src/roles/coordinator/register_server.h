@@ -32,11 +32,18 @@ class RegisterServer {
 
   const History& get_published_history() const;
 
+  // Of an incarnation that has begun without this node's history. Its controller fences the nodes
+  // that the election forwards to it.
+  const std::optional<Membership>& get_descendant_membership() const {
+    return descendant_membership_;
+  }
+
  private:
   Result<ReadRegisterReply> handle_read(const ReadRegisterRequest& request);
   Task<Result<VoteReply>> handle_vote(VoteRequest request);
   Result<rpc::Empty> handle_confirm_boot(const ConfirmBootRequest& request);
 
+  Status check_history(const RegisterValue& value);
   Task<Result<RegisterState>> read_peer_states(const VoterSet& voters);
   Task<> persist_changes();
 
@@ -44,6 +51,7 @@ class RegisterServer {
   CoordinatorOptions options_;
   RegisterReplica replica_;
   History stored_history_;  // Of the newest view of the node's earlier processes.
+  std::optional<Membership> descendant_membership_;
   WriteStamp durable_stamp_;
   MonotonicValue durable_change_count_;
   Condition state_changed_;

@@ -54,14 +54,16 @@ Status overwrite_file(const std::filesystem::path& target, BytesView content) {
 
 }  // namespace
 
-Status replace_shared_file(const std::string& path, BytesView content) {
+Status replace_shared_file(const std::string& path, BytesView content,
+                           const std::string& template_path) {
   std::error_code error;
   std::filesystem::path target = std::filesystem::canonical(path, error);
   if (error) target = std::filesystem::absolute(path, error);
   if (needs_overwrite(target)) return overwrite_file(target, content);
   const std::string temporary_suffix = fmt::format(".{}.tmp", gettid());
   struct stat attributes{};
-  const bool has_attributes = stat(target.c_str(), &attributes) == 0;
+  const bool has_attributes =
+      stat(target.c_str(), &attributes) == 0 || stat(template_path.c_str(), &attributes) == 0;
   if (has_attributes) create_with_attributes(target.string() + temporary_suffix, attributes);
 
   // replace_file() keeps the old file open only if this process may write to it.

@@ -18,10 +18,11 @@ class DrainAfterRestore : public ClusterFixture {
     }
   }
 
-  void restore_snapshots() {
+  void restore_snapshots(std::optional<IncarnationId> restore_id = std::nullopt) {
     for (Process* other : cluster->get_nodes()) other->crash();
     for (const auto& [other, snapshot] : snapshots) {
       other->restore_disk(snapshot);
+      if (restore_id) EXPECT_TRUE(cluster->mark_restored(*other, *restore_id).is_ok());
       other->restart();
     }
   }
@@ -283,7 +284,7 @@ TEST_F(DrainAfterRestore, DeadNodeThatJoinedAfterTheSnapshotsPreventsTheApproval
   ASSERT_TRUE(cluster->set_value("key", Bytes(kLostValue)).is_ok());
   get_world().run_for(60s);
   ASSERT_TRUE(has_role(late_node, RoleKind::storage));
-  restore_snapshots();
+  restore_snapshots(/*restore_id=*/1);
   get_world().run_for(30s);
   const auto restored_value = cluster->get_value("key");
   ASSERT_TRUE(restored_value.is_ok());
@@ -324,7 +325,7 @@ TEST(RepeatedDrain, SelectsARecordedNodeOnlyIfNoOtherMayHaveItsAddress) {
     EXPECT_EQ(count_selected(), 0U) << listed_node.id;
   }
   status.nodes.clear();
-  state.history.branch_version = kUnprovenJump;
+  state.history.lineage.begin_incarnation(1, IncarnationCause::restore);
   EXPECT_EQ(count_selected(), 0U);
 }
 

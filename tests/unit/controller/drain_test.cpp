@@ -81,29 +81,6 @@ TEST_F(Drain, RetiredNodesGetNoLogAfterAPauseOfTheOthers) {
   check_acknowledged_commits();
 }
 
-TEST_F(Drain, WaitsWhileANodeOfAnEarlierVersionCanBecomeTheController) {
-  replace_log_machines();
-  ClusterStatus status = fetch_status();
-  ASSERT_TRUE(find_drain_blockers(status, old_log_ids.front()).empty());
-  status.nodes.front().report.software_version = "0.2.0";
-  const std::vector<std::string> blockers = find_drain_blockers(status, old_log_ids.front());
-  ASSERT_EQ(blockers.size(), 1U);
-  EXPECT_NE(blockers.front().find("upgrade"), std::string::npos);
-}
-
-TEST_F(Drain, NamesTheDrainOfADeadNodeOfAnEarlierVersionAsARemedy) {
-  replace_log_machines();
-  ClusterStatus status = fetch_status();
-  const auto node = std::ranges::find_if(status.nodes, [&](const ObservedNode& candidate) {
-    return !status.view->state.configuration.is_drained(candidate.report.node.id);
-  });
-  node->report.software_version = "0.2.0";
-  node->is_alive = false;
-  const std::vector<std::string> blockers = find_drain_blockers(status, old_log_ids.front());
-  ASSERT_EQ(blockers.size(), 1U);
-  EXPECT_NE(blockers.front().find("drain it"), std::string::npos);
-}
-
 TEST_F(Drain, RetiredNodeRefusesALogAfterARestartWithoutAView) {
   replace_log_machines();
   const ClusterSnapshot snapshot = cluster->inspect();

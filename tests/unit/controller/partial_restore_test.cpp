@@ -1,7 +1,5 @@
 // Some nodes are restored from snapshots, while others keep a later generation.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/register/register_client.h"
 #include "runtime/disk_space.h"
 #include "simulator/faults/recovery_commands.h"
@@ -45,8 +43,7 @@ class PartialRestore : public ClusterFixture {
   void restore_after_recovery(const ProcessList& nodes, Duration downtime,
                               const ProcessList& wiped_nodes = {}) {
     const GenerationId snapshot_generation = get_generation();
-    std::vector<DiskImage> snapshots;
-    for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+    for (Process* node : nodes) restored_disks.push_back(node->snapshot_disk());
     logs.front()->restart();
     get_world().run_for(3s);
     EXPECT_GT(get_generation(), snapshot_generation);
@@ -58,7 +55,7 @@ class PartialRestore : public ClusterFixture {
       node->restart();
     }
     for (size_t index = 0; index < nodes.size(); ++index) {
-      nodes[index]->restore_disk(snapshots[index]);
+      nodes[index]->restore_disk(restored_disks[index]);
       nodes[index]->restart();
     }
     get_world().run_for(60s);
@@ -68,8 +65,7 @@ class PartialRestore : public ClusterFixture {
   // Returns `nodes` to their present disks after new nodes have taken over all logs. Returns the
   // new nodes, of which the last `running_count` keep running.
   ProcessList restore_after_log_replacement(const ProcessList& nodes, size_t running_count) {
-    std::vector<DiskImage> snapshots;
-    for (Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+    for (Process* node : nodes) restored_disks.push_back(node->snapshot_disk());
     ProcessList new_logs;
     for (Process* node : logs) {
       new_logs.push_back(cluster->add_machine({kLogOnly}).nodes[0]);
@@ -81,7 +77,7 @@ class PartialRestore : public ClusterFixture {
     }
     for (Process* node : nodes) node->crash();
     for (size_t index = 0; index < nodes.size(); ++index) {
-      nodes[index]->restore_disk(snapshots[index]);
+      nodes[index]->restore_disk(restored_disks[index]);
       nodes[index]->restart();
     }
     get_world().run_for(60s);
@@ -97,6 +93,30 @@ class PartialRestore : public ClusterFixture {
     get_world().run_for(30s);
   }
 
+  // Repeats the last restore of `nodes`, now with a mark. A coordinator that has run without one
+  // may have adopted the later state.
+  void announce_restore(const ProcessList& nodes) {
+    for (Process* node : nodes) node->crash();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index]->restore_disk(restored_disks[index]);
+      EXPECT_TRUE(cluster->mark_restored(*nodes[index], /*restore_id=*/1).is_ok());
+      nodes[index]->restart();
+    }
+    get_world().run_for(10s);
+  }
+
+  void force_marked_coordinators(const ProcessList& nodes) {
+    std::vector<Address> addresses;
+    for (const Process* node : nodes) addresses.push_back(node->get_address());
+    auto call = cluster->get_transport().call({addresses.front(), kCoordinatorService},
+                                              ForceCoordinatorsRequest{addresses, addresses});
+    const auto reply = cluster->run(make_task<Result<rpc::Empty>>(std::move(call)));
+    ASSERT_TRUE(reply.is_ok()) << reply.get_error().message;
+    get_world().run_for(30s);
+    static_cast<void>(cluster->inspect());  // Updates get_cluster_file().
+    cluster->reopen_database();
+  }
+
   // Forces a recovery, accepts its losses, and reads `key` as a new client.
   std::optional<Bytes> recover_and_read_value(const Bytes& key) {
     EXPECT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
@@ -110,6 +130,7 @@ class PartialRestore : public ClusterFixture {
 
   ProcessList coordinators;
   ProcessList logs;
+  std::vector<DiskImage> restored_disks;
 };
 
 TEST_F(PartialRestore, RecoveringControllerWithholdsItsViewFromRestoredNodes) {
@@ -283,9 +304,16 @@ class RestoreWithRunningNode : public PartialRestore,
 
 TEST_P(RestoreWithRunningNode, ForcedChangeKeepsTheCommitsOfTheSnapshots) {
   const auto [running_index, downtime_milliseconds] = GetParam();
+  const GenerationId snapshot_generation = get_generation();
   const ProcessList restored_nodes = get_other_nodes({coordinators[running_index]});
   restore_after_recovery(restored_nodes, downtime_milliseconds * 1ms);
-  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
+  for (const Process* node : logs) {
+    EXPECT_EQ(cluster->inspect().reports.at(get_node_id(*node)).newest_generation,
+              snapshot_generation);
+  }
+  announce_restore(restored_nodes);
+  ASSERT_NO_FATAL_FAILURE(force_marked_coordinators({coordinators[(running_index + 1) % 3]}));
+  EXPECT_TRUE(cluster->is_fenced(*coordinators[running_index]));
   ASSERT_TRUE(fetch_status().is_fully_replicated);
   for (const Process* node : restored_nodes) EXPECT_TRUE(node->is_running()) << node->get_name();
   check_acknowledged_commits();
@@ -295,58 +323,44 @@ INSTANTIATE_TEST_SUITE_P(EachCoordinator, RestoreWithRunningNode,
                          testing::Combine(testing::Values(0, 1, 2),
                                           testing::Values(10, 250, 3000)));
 
-TEST_F(PartialRestore, StatusNamesTheRefusedStatelessNodesAndTheRemedy) {
+TEST_F(PartialRestore, RestoreWithoutTheStatelessNodesServesOnceTheirDisksAreEmpty) {
   restore_after_recovery(get_other_nodes(coordinators), 3s);
-  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
-  EXPECT_TRUE(has_problem("restart them, and start new nodes with the missing roles"));
-  for (const Process* node : coordinators)
-    EXPECT_TRUE(has_problem(node->get_address().to_string()));
-
-  for (Process* node : coordinators) node->restart();
-  cluster->add_machine({kStatelessOnly});
-  get_world().run_for(30s);
+  announce_restore(get_other_nodes(coordinators));
+  for (Process* node : coordinators) {
+    node->crash();
+    node->wipe_disk();
+    node->restart();
+  }
+  get_world().run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(force_marked_coordinators({logs[0], coordinators[1], coordinators[2]}));
   ASSERT_TRUE(fetch_status().is_fully_replicated);
   check_acknowledged_commits();
 }
 
-using RestoreKnownIssue = PartialRestore;
-
-// A node of a rejected timeline is admitted only once a view is published.
-TEST_F(RestoreKnownIssue, ForcedChangeWithoutARestoredStatelessNodeNeedsANewOne) {
-  restore_after_recovery(get_other_nodes(coordinators), 3s);
-  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
-  const bool is_available = fetch_status().is_available;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
-}
-
-// A wiped node has another id, so it does not deny the later generation's log.
-TEST_F(RestoreKnownIssue, ForcedChangeKeepsTheLaterStateIfItsLastLogNodeWasWiped) {
+TEST_F(PartialRestore, MarksReturnToTheSnapshotsIfTheLastLaterLogNodeWasWiped) {
   const GenerationId snapshot_generation = get_generation();
-  restore_after_recovery(get_other_nodes({logs.back(), cluster->get_machines().back().nodes[0]}),
-                         3s);
+  const ProcessList restored_nodes =
+      get_other_nodes({logs.back(), cluster->get_machines().back().nodes[0]});
+  restore_after_recovery(restored_nodes, 3s);
   logs.back()->crash();
   logs.back()->wipe_disk();
   logs.back()->restart();
-  get_world().run_for(10s);
-  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
-  // Even with the snapshots' state, two restarted logs would need an operator's consent to serve.
-  const bool has_snapshot_state = get_recovering_generation() == snapshot_generation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_snapshot_state), "has_snapshot_state");
+  announce_restore(restored_nodes);
+  ASSERT_NO_FATAL_FAILURE(force_marked_coordinators({restored_nodes.front()}));
+  // Two restarted logs need an operator's consent to serve.
+  EXPECT_EQ(get_recovering_generation(), snapshot_generation);
 }
 
-// A stopped node may still have the later commits, so it denies no log.
-TEST_F(RestoreKnownIssue, ForcedChangeKeepsTheLaterStateIfItsNewLogNodesWereWiped) {
-  const ProcessList new_logs = restore_after_log_replacement(get_other_nodes({coordinators[2]}), 0);
-  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
-  ASSERT_FALSE(fetch_status().is_available);
-  for (Process* node : new_logs) {
+TEST_F(PartialRestore, MarksReturnToTheSnapshotsIfTheNewLogNodesWereWiped) {
+  const ProcessList restored_nodes = get_other_nodes({coordinators[2]});
+  for (Process* node : restore_after_log_replacement(restored_nodes, 0)) {
     node->wipe_disk();
     node->restart();
   }
-  get_world().run_for(10s);
-  ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
-  const bool is_available = fetch_status().is_available;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_available), "is_available");
+  announce_restore(restored_nodes);
+  ASSERT_NO_FATAL_FAILURE(force_marked_coordinators({coordinators[0]}));
+  EXPECT_TRUE(fetch_status().is_available);
+  check_acknowledged_commits();
 }
 
 // Storage has the commits of the later generation, which the earlier state would abandon.

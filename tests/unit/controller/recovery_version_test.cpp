@@ -42,19 +42,18 @@ TEST(RecoveryVersion, AdvisedCommandCoversAllBlockedGroups) {
 TEST(RecoveryVersion, AdvisesAnEarlierStateFirstIfAllNodesLackTheirLogs) {
   FencedGroup group(3, {.error = Error{ErrorCode::unknown_service, {}}});
   const auto get_advice = [&] { return choose_recovery_point({group}, {}).get_error().message; };
-  EXPECT_LT(get_advice().find("force-coordinators"), get_advice().find("--without-logs"));
+  EXPECT_LT(get_advice().find("mark-restored"), get_advice().find("--without-logs"));
   group.back() = make_silent();
-  EXPECT_EQ(get_advice().find("force-coordinators"), std::string::npos);
+  EXPECT_EQ(get_advice().find("mark-restored"), std::string::npos);
 }
 
-// `force-coordinators` keeps a state of which any log exists.
 TEST(RecoveryVersion, AdvisesNoEarlierStateIfAnotherGroupHasALog) {
   const FencedGroup denied_group(3, {.error = Error{ErrorCode::unknown_service, {}}});
   FencedGroup other_group = denied_group;
   other_group.back() = make_restarted(50);
   const std::string advice =
       choose_recovery_point({denied_group, other_group}, {}).get_error().message;
-  EXPECT_EQ(advice.find("force-coordinators"), std::string::npos);
+  EXPECT_EQ(advice.find("mark-restored"), std::string::npos);
   EXPECT_NE(advice.find("--without-logs"), std::string::npos);
 }
 

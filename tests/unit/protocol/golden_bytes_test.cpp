@@ -149,8 +149,8 @@ Samples make_samples() {
       storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
       RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
       LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
-      ListKnownTenantsRequest, PlanRecoveryRequest, HistoryConflictMessage,
-      rpc::ReleaseMemoryMessage, storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
+      ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
+      storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   return samples;
 }
 
@@ -176,12 +176,18 @@ std::optional<std::multimap<uint32_t, BytesView>> split_fields(BytesView message
 struct RemovedFields {
   std::vector<LossId> accepted_losses;
   bool must_check_forecast = false;
-  CIRRUS_FIELDS((24, accepted_losses), (47, must_check_forecast));
+  History published_history_of_vote;
+  std::vector<Version> rejected_timelines;
+  History published_history;
+  std::vector<Address> conflicting_nodes;
+  CIRRUS_FIELDS((4, published_history_of_vote), (5, rejected_timelines), (9, published_history),
+                (14, conflicting_nodes), (24, accepted_losses), (47, must_check_forecast));
 };
 constexpr std::string_view kRemovedMessages[] = {
     "controller.forecast_salvage",        "controller.forecast_salvage.reply",
     "controller.recover_from_fewer_logs", "controller.recover_from_fewer_logs.reply",
-    "distributor.get_salvage_status",     "distributor.get_salvage_status.reply"};
+    "distributor.get_salvage_status",     "distributor.get_salvage_status.reply",
+    "controller.history_conflict"};
 
 // NOLINTNEXTLINE(misc-no-recursion)
 bool is_subset(BytesView pinned, BytesView current) {

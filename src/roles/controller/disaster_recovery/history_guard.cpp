@@ -3,216 +3,128 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/register/register_quorum.h"
-#include "protocol/history_fork.h"
-#include "protocol/identity_messages.h"
+#include "base/probe.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::controller {
 namespace {
 
+using enum IncarnationRelation;
+
 constexpr Duration kInformInterval = 1s;
 
-// A refused node registers again within this time.
-constexpr Duration kRefusalRetention = 5s;
-
-// Nodes learn `newest_generation` from views only.
-bool is_generation_published(const NodeRegistry& registry, GenerationId generation) {
-  return std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
-    return entry.second.report.newest_generation == generation;
-  });
-}
-
-// The last generation of `register_state` may have reached only a minority of the coordinators.
-// The generations published instead of it then fork from it, but are not abandoned.
-bool has_forked_from_published_history(const History& history, const ClusterState& register_state,
-                                       const NodeRegistry& registry, const ClusterView* view) {
-  return have_histories_forked(history, register_state.history) &&
-         (is_generation_published(registry, get_last_generation(register_state)) ||
-          (view != nullptr && have_histories_forked(history, view->state.history)));
-}
-
-std::vector<Address> list_recent_refusals(const std::map<Address, Instant>& refusal_times,
-                                          Instant now) {
-  std::vector<Address> nodes;
-  for (const auto& [node, time] : refusal_times) {
-    if (now - time < kRefusalRetention) nodes.push_back(node);
-  }
-  return nodes;
-}
-
-Error make_refusal(const NodeReport& report, bool is_final) {
+Error make_fork_error(const Address& node) {
   return make_error(
-      is_final ? ErrorCode::history_diverged : ErrorCode::unavailable,
-      "data directory {} at {} has generation {} of a history that the cluster has abandoned, as "
-      "after a restore from snapshots; keep it if its commits matter, and use an empty data "
-      "directory",
-      report.data_directory, report.node.address.to_string(), report.newest_generation);
+      ErrorCode::unavailable,
+      "node {} has a history that has forked from the register's, as after a restore from "
+      "snapshots without `cirruskv mark-restored`; stop the nodes of the history to abandon, and "
+      "run `cirruskv force-coordinators` with the coordinators of the other",
+      node.to_string());
 }
 
 }  // namespace
 
-HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher,
-                           HistoryConflictMonitor& conflicts)
-    : context_(context),
-      publisher_(publisher),
-      conflicts_(conflicts),
-      tasks_(context.runtime.get_scheduler()) {
-  tasks_.spawn(follow_epoch());
-  tasks_.spawn(remove_abandoned_nodes());
+HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher)
+    : context_(context), publisher_(publisher), tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(monitor_nodes());
   tasks_.spawn(inform_superseded_coordinators());
 }
 
-bool HistoryGuard::has_unknown_generation(const NodeReport& report) const {
+Status HistoryGuard::check_node(const NodeReport& report) const {
   const ClusterState& state = context_.store.get_state();
-  const GenerationId generation = get_last_generation(state);
-  if (generation == 0 || report.newest_generation < generation) return false;
-  // Generation ids repeat after a restore.
-  return report.newest_generation > generation ||
-         (report.branch_version.has_value() &&
-          report.branch_version != state.history.branch_version);
-}
-
-bool HistoryGuard::has_only_later_epoch(const NodeReport& report) const {
-  return epoch_.has_value() && report.epoch > *epoch_ && !has_unknown_generation(report);
-}
-
-// The later epoch of `node` supersedes this controller, unless a restore has taken away its
-// majority.
-Task<bool> HistoryGuard::has_epoch_ended(Address node) {
-  const Result<ReadRegisterReply> stored =
-      co_await context_.transport.call({node, kCoordinatorService}, ReadRegisterRequest{});
-  if (!stored.is_ok() || !stored->state.value.has_value()) co_return false;
-  const RegisterValue& value = *stored->state.value;
-  const VoterSet& coordinators = value.membership.coordinators;
-  const RegisterSurvey survey =
-      co_await survey_register(context_.transport, get_addresses(coordinators), SurveyExtent::all);
-  // This controller may run on `node`, elected by the abandoned set, and then never gets a view.
-  if (publisher_.get_view() == nullptr) co_return is_value_abandoned(value, survey.replies);
-  QuorumCounter quorum({coordinators});
-  bool is_contradicted = false;
-  for (const ReadRegisterReply& reply : survey.replies) {
-    if (contradicts_epoch(reply.state, value)) {
-      is_contradicted = true;
-    } else {
-      quorum.record_success(reply.node);
-    }
-  }
-  co_return is_contradicted && !quorum.is_reached();
-}
-
-Task<Status> HistoryGuard::check_node(NodeReport report) {
-  if (has_only_later_epoch(report)) {
-    const bool is_final = co_await has_epoch_ended(report.node.address);
-    co_return make_refusal(report, is_final);
-  }
-  if (!has_unknown_generation(report)) co_return Status();
-  const Result<ReadPublishedValueReply> reply = co_await context_.transport.call(
-      {report.node.address, kNodeService}, ReadPublishedValueRequest{});
-  CIRRUS_CO_RETURN_IF_ERROR(reply);
-  if (!reply->value.has_value()) co_return Status();
-  const StateStore& store = context_.store;
-  const ClusterState& state = reply->value->state;
-  // During a claim or a write, the previous decision stands.
-  const bool is_rejected = store.is_claimed()
-                               ? std::ranges::count(store.get_value().rejected_timelines,
-                                                    state.generations.back().start_version) > 0
-                               : is_refused(report);
+  if (state.instance_id == 0) return {};
+  const auto is_excluded_by = [&](const History& history) {
+    const IncarnationRelation relation = compare_with_history(report.history_position, history);
+    return relation == must_fence || relation == unrelated || relation == must_wait;
+  };
   const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
-  if (!is_rejected && !has_forked_from_published_history(state.history, store.get_state(),
-                                                         context_.registry, view.get())) {
-    // If the abandoned set has elected this controller, no node of the register's history
-    // registers.
-    if (view == nullptr && have_histories_forked(state.history, store.get_state().history)) {
-      const bool is_abandoned = co_await has_epoch_ended(report.node.address);
-      if (is_abandoned) {
-        refused_processes_[report.node.id] = report.boot_id;
-        co_return make_refusal(report, true);
-      }
+  // A claimed value may never be chosen. A node with a later epoch would replace it.
+  const bool is_excluded = is_excluded_by(state.history);
+  if (!is_excluded && report.epoch <= context_.store.get_membership().get_epoch()) return {};
+  const bool is_final = is_excluded && view != nullptr && is_excluded_by(view->state.history);
+  return make_error(
+      is_final ? ErrorCode::history_diverged : ErrorCode::unavailable,
+      "data directory {} at {} has generation {} of a history that incarnation {:016x} of the "
+      "cluster has abandoned; keep it if its commits matter, and use an empty data directory",
+      report.data_directory, report.node.address.to_string(), report.newest_generation,
+      state.history.lineage.get_id());
+}
+
+bool HistoryGuard::may_take_view(const NodeReport& report) const {
+  return may_follow_history(report.history_position, publisher_.get_view()->state.history);
+}
+
+bool HistoryGuard::is_later_node(const NodeReport& report) const {
+  return compare_with_history(report.history_position, context_.store.get_state().history) ==
+         peer_is_outdated;
+}
+
+void HistoryGuard::reconcile_nodes() {
+  const IncarnationId id = context_.store.get_state().history.lineage.get_id();
+  // An operator who begins an incarnation abandons what only the stopped nodes have seen.
+  const bool has_operator_decided = std::exchange(incarnation_id_, id) != id;
+  if (has_operator_decided) refusing_coordinator_.reset();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, record] : context_.registry.get_records()) {
+    if (!check_node(record.report).is_ok() ||
+        (has_operator_decided && !context_.registry.is_alive(record) &&
+         is_later_node(record.report))) {
+      nodes.push_back(node);
     }
-    refused_processes_.erase(report.node.id);
-    co_return Status();
   }
-
-  // The node may also be the current one, and this controller deposed or superseded.
-  bool is_final = view != nullptr && reply->value->is_abandoned_by(get_published_value(*view));
-  refused_processes_[report.node.id] = report.boot_id;
-  if (!is_final) is_final = co_await has_epoch_ended(report.node.address);
-  if (!is_final) history_refusal_times_[report.node.address] = context_.runtime.get_time();
-  co_return make_refusal(report, is_final);
-}
-
-bool HistoryGuard::is_refused(const NodeReport& report) const {
-  if (has_only_later_epoch(report)) return true;
-  const auto entry = refused_processes_.find(report.node.id);
-  return entry != refused_processes_.end() && entry->second == report.boot_id &&
-         has_unknown_generation(report);
-}
-
-bool HistoryGuard::would_lose_branch(const NodeReport& report) const {
-  const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
-  return view != nullptr && report.newest_generation < view->get_generation().id &&
-         lacks_branch(view->state.history, report.branch_version.value_or(0));
-}
-
-Task<Status> HistoryGuard::check_branch(NodeReport report) {
-  if (!would_lose_branch(report)) co_return Status();
-  const Address& node = report.node.address;
-  const Result<ReadPublishedValueReply> reply =
-      co_await context_.transport.call({node, kNodeService}, ReadPublishedValueRequest{});
-  CIRRUS_CO_RETURN_IF_ERROR(reply);
-  if (!reply->value.has_value()) co_return Status();
-  const bool may_be_current = co_await may_branch_be_current(context_.transport, *reply->value,
-                                                             publisher_.get_view()->state.history);
-  if (!may_be_current) {
-    branch_refusal_times_.erase(node);
-    co_return Status();
-  }
-  branch_refusal_times_[node] = context_.runtime.get_time();
-  conflicts_.add_suspect_node(node);
-  co_return make_error(ErrorCode::unavailable,
-                       "node {} has branch_version {} of a forked history that may be current",
-                       node.to_string(), reply->value->state.history.branch_version);
-}
-
-std::vector<Address> HistoryGuard::list_conflicting_nodes() const {
-  return list_recent_refusals(branch_refusal_times_, context_.runtime.get_time());
-}
-
-std::vector<Address> HistoryGuard::list_waiting_nodes() const {
-  return list_recent_refusals(history_refusal_times_, context_.runtime.get_time());
-}
-
-// A node of a later epoch may have registered before the claim. As a coordinator, it would replace
-// the register, so it is removed before the recovery ends.
-Task<> HistoryGuard::follow_epoch() {
-  while (true) {
-    co_await context_.nodes_changed.wait();
-    if (!context_.store.is_claimed()) continue;
-    const uint64_t epoch = context_.store.get_value().membership.get_epoch();
-    if (std::exchange(epoch_, epoch) == epoch) continue;
-    std::vector<NodeId> nodes;
-    for (const auto& [id, record] : context_.registry.get_records()) {
-      if (has_only_later_epoch(record.report)) nodes.push_back(id);
-    }
-    for (const NodeId node : nodes) context_.registry.remove_node(node);
+  for (const NodeId node : nodes) context_.registry.remove_node(node);
+  for (const NodeInfo& member : context_.store.get_membership().coordinators) {
+    if (!context_.registry.is_alive(member.id)) unregistered_members_.insert(member);
   }
 }
 
-// Such a node has registered before the claim, the fork or a forced change, or through a relay.
-Task<> HistoryGuard::remove_abandoned_nodes() {
+const NodeReport* HistoryGuard::find_later_node() const {
+  for (const auto& [node, record] : context_.registry.get_records()) {
+    if (is_later_node(record.report)) return &record.report;
+  }
+  const bool is_later = refusing_coordinator_ && is_later_node(*refusing_coordinator_);
+  return is_later ? &*refusing_coordinator_ : nullptr;
+}
+
+bool HistoryGuard::has_history_forked(const NodeReport& later_node) const {
+  const HistoryPosition own = context_.store.get_state().history.get_position();
+  const HistoryPosition& other = later_node.history_position;
+  if (own.lineage.is_pending() || own.lineage.get_id() != other.lineage.get_id()) return false;
+  return publisher_.get_view() != nullptr || other.point.timeline < own.point.timeline;
+}
+
+bool HistoryGuard::is_claim_superseded() const {
+  const Membership& membership = context_.store.get_membership();
+  return std::ranges::any_of(membership.coordinators, [&](const NodeInfo& member) {
+    const NodeRecord* record = context_.registry.find_node(member.id);
+    return record != nullptr && record->report.epoch == membership.get_epoch() &&
+           record->report.register_stamp.ballot > context_.store.get_ballot();
+  });
+}
+
+// Another controller may have published since the claim. The next claim then reads its generation,
+// so only a register that has really lost a write fails this check in every attempt.
+Status HistoryGuard::check_register() const {
+  const ClusterState& state = context_.store.get_state();
+  if (!state.conflicting_coordinators.empty()) {
+    return make_fork_error(state.conflicting_coordinators.front());
+  }
+  const NodeReport* report = find_later_node();
+  if (report == nullptr) return {};
+  CIRRUS_PROBE("a node knows a newer generation than the claimed register");
+  return make_error(ErrorCode::unavailable,
+                    "node {} knows generation {}, but the register ends at generation {} and lacks "
+                    "it; start the coordinators that have current disks, or run `cirruskv "
+                    "force-coordinators` with this node among the addresses; after a restore from "
+                    "snapshots, instead stop every node and run `cirruskv mark-restored`",
+                    report->node.address.to_string(), report->newest_generation,
+                    get_last_generation(state));
+}
+
+Task<> HistoryGuard::monitor_nodes() {
   while (true) {
     co_await sleep_for(context_.options.maintenance_interval);
-    std::vector<NodeReport> reports;
-    for (const auto& [id, record] : context_.registry.get_records()) {
-      if (has_unknown_generation(record.report) || has_only_later_epoch(record.report)) {
-        reports.push_back(record.report);
-      }
-    }
-    for (const NodeReport& report : reports) {
-      static_cast<void>(co_await check_node(report));
-      if (is_refused(report)) context_.registry.remove_node(report.node.id);
-    }
+    reconcile_nodes();
   }
 }
 
@@ -220,17 +132,18 @@ Task<> HistoryGuard::inform_superseded_coordinators() {
   std::set<NodeInfo> informed_nodes;
   while (true) {
     co_await sleep_for(kInformInterval);
-    if (!context_.store.is_claimed() || conflicts_.get_conflicting_node()) continue;
+    if (!context_.store.is_claimed()) continue;
     const RegisterValue& value = context_.store.get_value();
     VoterSet nodes = value.superseded_coordinators;
     // A member on a disk from its time as the sole coordinator asks no peer, and never registers.
     const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
-    for (const NodeInfo& member : value.membership.coordinators) {
-      if (context_.registry.is_alive(member.id)) {
-        informed_nodes.erase(member);
-      } else if (view != nullptr && view->register_stamp == value.stamp) {
-        nodes.push_back(member);
+    if (view != nullptr && view->register_stamp == value.stamp) {
+      for (const NodeInfo& member : std::exchange(unregistered_members_, {})) {
+        if (!context_.registry.is_alive(member.id)) nodes.push_back(member);
       }
+    }
+    for (const NodeInfo& member : value.membership.coordinators) {
+      if (context_.registry.is_alive(member.id)) informed_nodes.erase(member);
     }
     std::erase_if(nodes, [&](const NodeInfo& node) { return informed_nodes.contains(node); });
     std::vector<Task<bool>> calls;
@@ -243,20 +156,18 @@ Task<> HistoryGuard::inform_superseded_coordinators() {
   }
 }
 
-// Until this controller has published a view, its own history may be the abandoned one.
 Task<bool> HistoryGuard::inform_coordinator(NodeInfo node, RegisterValue value) {
-  const rpc::Endpoint endpoint{node.address, kCoordinatorService};
-  if (publisher_.get_view() == nullptr) {
-    auto read = context_.transport.call(endpoint, ReadRegisterRequest{});
-    const Result<ReadRegisterReply> stored = co_await read.get_result(kInformInterval);
-    if (!stored.is_ok() || contradicts_value(stored->state, stored->published_history, value)) {
-      co_return false;
-    }
-  }
   const VoteRequest request{.voter = node.id, .ballot = {value.stamp.ballot}, .value = value};
-  auto write = context_.transport.call(endpoint, request);
+  auto write = context_.transport.call({node.address, kCoordinatorService}, request);
   const Result<VoteReply> reply = co_await write.get_result(kInformInterval);
-  if (reply.has_error(ErrorCode::history_diverged)) conflicts_.add_suspect_node(node.address);
+  const bool is_refused =
+      reply.is_ok() ? !reply->is_granted : reply.has_error(ErrorCode::history_diverged);
+  if (!is_refused) co_return reply.is_ok();
+  auto describe = context_.transport.call({node.address, kNodeService}, DescribeNodeRequest{});
+  const Result<DescribeNodeReply> description = co_await describe.get_result(kInformInterval);
+  if (description.is_ok() && is_later_node(description->report)) {
+    refusing_coordinator_ = description->report;
+  }
   co_return reply.is_ok();
 }
 

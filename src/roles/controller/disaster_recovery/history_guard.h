@@ -1,59 +1,59 @@
 #pragma once
 
-#include <map>
 #include <optional>
+#include <set>
 
 #include "roles/controller/controller_context.h"
-#include "roles/controller/disaster_recovery/history_conflict.h"
 #include "roles/controller/view_publisher.h"
 
 namespace cirrus::controller {
 
-// Keeps other histories of the cluster from running beside the register's: it removes the nodes of
-// an abandoned one from the registry, and informs the coordinators of a superseded one.
+// Applies compare_with_history() to the nodes, and chooses no history itself.
+//
+//   Relation of a node to the register   Effect
+//   same, may_move                       it is registered, and gets views
+//   peer_is_outdated                     it is registered, gets no view, and stops the cluster
+//   must_wait, must_fence, unrelated     it is not registered
 class HistoryGuard {
  public:
-  HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher,
-               HistoryConflictMonitor& conflicts);
+  HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher);
 
-  // Fails if the node has an equal or higher generation id and a history that has forked from the
-  // register's, or a later epoch without a higher generation id. The error is history_diverged once
-  // this controller has published a view and is not superseded, and unavailable otherwise. A node
-  // whose history extends the register's passes, so that it stops the recovery, unless a forced
-  // change has rejected that history.
-  Task<Status> check_node(NodeReport report);
+  // Fails with history_diverged if the published view excludes the node for good, and with
+  // unavailable if only the claimed value excludes it.
+  Status check_node(const NodeReport& report) const;
 
-  // Whether check_node() has failed for the process of `report`.
-  bool is_refused(const NodeReport& report) const;
+  // Requires: a published view.
+  bool may_take_view(const NodeReport& report) const;
 
-  // Whether the node would take the published view, although that lacks the node's last branch.
-  bool would_lose_branch(const NodeReport& report) const;
+  // Removes the nodes that fail check_node(). They have registered before the last claim.
+  void reconcile_nodes();
 
-  // Fails with unavailable if would_lose_branch(), and that branch may be the current one.
-  Task<Status> check_branch(NodeReport report);
+  // Returns the report of a node that has seen a published state which the register lacks, or null.
+  const NodeReport* find_later_node() const;
 
-  // The nodes for which check_branch() has recently failed.
-  std::vector<Address> list_conflicting_nodes() const;
+  // Whether `later_node` proves that two histories of one incarnation have served. Otherwise the
+  // register may only be outdated, and a write would give it the newest stamp.
+  bool has_history_forked(const NodeReport& later_node) const;
 
-  // The nodes that check_node() has recently refused for their history, but not yet finally.
-  std::vector<Address> list_waiting_nodes() const;
+  // Whether a coordinator has stored a later claimant's value, such as that of a forced change.
+  bool is_claim_superseded() const;
+
+  // Fails if find_later_node() has a result, or if the register records a fork.
+  Status check_register() const;
 
  private:
-  bool has_unknown_generation(const NodeReport& report) const;
-  bool has_only_later_epoch(const NodeReport& report) const;
-  Task<bool> has_epoch_ended(Address node);
-  Task<> follow_epoch();
-  Task<bool> inform_coordinator(NodeInfo node, RegisterValue value);
-  Task<> remove_abandoned_nodes();
+  Task<> monitor_nodes();
   Task<> inform_superseded_coordinators();
+  Task<bool> inform_coordinator(NodeInfo node, RegisterValue value);
+  bool is_later_node(const NodeReport& report) const;
 
   ControllerContext context_;
   const ViewPublisher& publisher_;
-  HistoryConflictMonitor& conflicts_;
-  std::map<Address, Instant> branch_refusal_times_;
-  std::map<Address, Instant> history_refusal_times_;
-  std::map<NodeId, BootId> refused_processes_;
-  std::optional<uint64_t> epoch_;  // Of the last claimed value.
+  IncarnationId incarnation_id_ = 0;  // Of the register, at the last reconcile_nodes().
+  // Of the last coordinator that has refused the register's value, although it has not registered.
+  std::optional<NodeReport> refusing_coordinator_;
+  // They are informed even if they have been replaced since, because they may run another history.
+  std::set<NodeInfo> unregistered_members_;
   TaskGroup tasks_;
 };
 

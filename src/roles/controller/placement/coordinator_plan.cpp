@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "protocol/history_fork.h"
-
 namespace cirrus::controller {
 namespace {
 

@@ -32,11 +32,11 @@ bool is_still_valid(const RecoveryPoint& point, const RecoveryPoint& later_point
 }  // namespace
 
 Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
-                   PlanAcceptances& acceptances, const HistoryConflictMonitor& conflicts)
+                   PlanAcceptances& acceptances, HistoryGuard& history_guard)
     : context_(context),
       status_(status),
       acceptances_(acceptances),
-      conflicts_(conflicts),
+      history_guard_(history_guard),
       recruiter_(context,
                  [this](std::string waiting_for) {
                    report_progress(RecoveryPhase::recruit, std::move(waiting_for));
@@ -71,8 +71,6 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   Result<RecoveryPoint> point = RecoveryPoint{};
   if (status_.previous_generation != 0) {
     fence.emplace(context_, context_.store.get_state().generations.back(), source_failures_);
-    status = co_await wait_for_end_of_conflict();
-    CIRRUS_CO_RETURN_IF_ERROR(status);
     point = co_await wait_for_fence(*fence);
   }
   CIRRUS_CO_RETURN_IF_ERROR(point);
@@ -94,8 +92,9 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   if (fence.has_value()) point = include_late_replies(*fence, *point);
   CIRRUS_CO_RETURN_IF_ERROR(point);
   const RecoveryKind kind = classify_recovery(*point);
-  const Version start_version = draw_start_version(point->recovery_version, state.limits, kind,
-                                                   context_.runtime.get_random());
+  const Version start_version =
+      draw_start_version(std::max(point->recovery_version, state.configuration.min_version),
+                         state.limits, kind, context_.runtime.get_random());
   const GenerationLayout layout{.generation = {.id = context_.store.get_ballot(),
                                                .begin_version = point->begin_version,
                                                .recovery_version = point->recovery_version,
@@ -128,7 +127,12 @@ Task<Status> Recovery::claim_register() {
   const ClusterState& state = context_.store.get_state();
   context_.registry.learn_moves(state.node_moves);
   status_.previous_generation = state.generations.empty() ? 0 : state.generations.back().id;
-  co_return check_node_knowledge();
+  history_guard_.reconcile_nodes();
+  const Status checked = history_guard_.check_register();
+  if (checked.is_ok()) co_return checked;
+  report_progress(RecoveryPhase::claim, "an operator's choice of the history");
+  co_await stop_generation();
+  co_return checked;
 }
 
 // A change of the configuration may be what a blocked recovery needs. The nodes first get the time
@@ -139,26 +143,24 @@ Task<Status> Recovery::write_waiting_requests() {
   if (!store.has_request_for_recovery() || elapsed < context_.options.max_registration_wait) {
     co_return Status();
   }
-  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+  CIRRUS_CO_RETURN_IF_ERROR(history_guard_.check_register());
   co_return co_await store.write(store.begin_change());
 }
 
-// Another controller may have published since the claim. The next claim then reads its generation,
-// so only a register that has really lost a write fails this check in every attempt.
-Status Recovery::check_node_knowledge() const {
-  for (const auto& [id, record] : context_.registry.get_records()) {
-    const NodeReport& report = record.report;
-    if (report.newest_generation > status_.previous_generation) {
-      CIRRUS_PROBE("a node knows a newer generation than the claimed register");
-      return make_error(ErrorCode::unavailable,
-                        "node {} knows generation {}, but the register ends at generation {}; "
-                        "start the coordinators that have current disks, or run "
-                        "`cirruskv force-coordinators` with this node among the addresses",
-                        report.node.address.to_string(), report.newest_generation,
-                        status_.previous_generation);
-    }
+// Ends the commits of the register's last generation. A fork goes to the register, so that the
+// cluster waits for an operator even if the node that has shown it stops.
+Task<> Recovery::stop_generation() {
+  std::optional<LogFence> fence;
+  ClusterState state = context_.store.get_state();
+  if (!state.generations.empty())
+    fence.emplace(context_, state.generations.back(), source_failures_);
+  const NodeReport* node = history_guard_.find_later_node();
+  if (state.conflicting_coordinators.empty() && history_guard_.has_history_forked(*node)) {
+    state.conflicting_coordinators = {node->node.address};
+    // The next attempt repeats a write that fails.
+    static_cast<void>(co_await context_.store.write(std::move(state)));
   }
-  return {};
+  co_await sleep_for(context_.options.live_log_wait);
 }
 
 const PlanAcceptances::value_type* Recovery::find_acceptance() const {
@@ -301,35 +303,6 @@ Result<RecoveryPoint> Recovery::include_late_replies(const LogFence& fence,
   return choose_point(fence, context_.options.restarted_log_wait);
 }
 
-// The caller's fence stops the last generation meanwhile.
-Task<Status> Recovery::wait_for_end_of_conflict() {
-  while (const std::optional<Address> node = conflicts_.get_conflicting_node()) {
-    report_progress(RecoveryPhase::fence,
-                    fmt::format("the end of a forked history that node {} runs, as after a "
-                                "restore from snapshots; stop the nodes of the history to abandon",
-                                node->to_string()));
-    const Status status = co_await write_conflict();
-    last_progress_time_ = context_.registry.get_clock();
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    co_await context_.nodes_changed.wait();
-  }
-  co_return Status();
-}
-
-// A successor only updates the record. It first gives the nodes the time to register, as in
-// write_waiting_requests().
-Task<Status> Recovery::write_conflict() {
-  const std::optional<HistoryConflict>& conflict = conflicts_.get_confirmed_conflict();
-  const std::vector<Address>& recorded = context_.store.get_state().conflicting_coordinators;
-  if (!conflict.has_value() || conflict->coordinators == recorded) co_return Status();
-  const Duration elapsed = context_.registry.get_clock() - start_time_;
-  if (!recorded.empty() && elapsed < context_.options.max_registration_wait) co_return Status();
-  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
-  ClusterState state = context_.store.get_state();
-  state.conflicting_coordinators = conflict->coordinators;
-  co_return co_await context_.store.write(std::move(state));
-}
-
 Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
   const ControllerOptions& options = context_.options;
   const Instant start_time = context_.runtime.get_time();
@@ -349,7 +322,7 @@ Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
       co_return make_error(ErrorCode::timed_out, "waiting for {}", status_.waiting_for);
     }
     co_await context_.nodes_changed.wait();
-    CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+    CIRRUS_CO_RETURN_IF_ERROR(history_guard_.check_register());
     const Status status = co_await write_waiting_requests();
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
@@ -425,17 +398,13 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
     state.recovery_plan = checked_plan_;
   }
   update_addresses(state, context_.registry);
-  state.conflicting_coordinators.clear();
   Status status = co_await avoid_metadata_reset(context_, state);
-  if (const std::optional<Address> node = conflicts_.get_conflicting_node()) {
-    status = make_error(ErrorCode::unavailable, "node {} runs a forked history", node->to_string());
-  }
   if (!status.is_ok()) {
     recruiter_.abandon_generation(state.generations.back().id);
     co_return status;
   }
   // Nodes that have registered since the fence may know more.
-  CIRRUS_CO_RETURN_IF_ERROR(check_node_knowledge());
+  CIRRUS_CO_RETURN_IF_ERROR(history_guard_.check_register());
   const Version committed_version = get_known_committed_version(is_forced());
   if (committed_version > recovery_version) {
     co_return make_error(ErrorCode::unavailable,
@@ -447,14 +416,11 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
 }
 
 Duration Recovery::get_blocked_duration() const {
-  // A successor would wait for the forked history too, and the register may lack the conflict yet.
-  if (is_starting_roles_ || conflicts_.get_conflicting_node().has_value()) return {};
+  if (is_starting_roles_) return {};
   return context_.registry.get_clock() - last_progress_time_;
 }
 
-bool Recovery::has_wait_state() const {
-  return conflicts_.get_conflicting_node().has_value() || team_wait_.has_value();
-}
+bool Recovery::has_wait_state() const { return team_wait_.has_value(); }
 
 void Recovery::report_progress(RecoveryPhase phase, std::string waiting_for) {
   if (phase == status_.phase && waiting_for == status_.waiting_for) return;

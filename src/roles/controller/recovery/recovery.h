@@ -3,7 +3,7 @@
 #include <map>
 
 #include "protocol/salvage_messages.h"
-#include "roles/controller/disaster_recovery/history_conflict.h"
+#include "roles/controller/disaster_recovery/history_guard.h"
 #include "roles/controller/recovery/log_fence.h"
 #include "roles/controller/recovery/recruiter.h"
 #include "roles/controller/recovery/team_wait.h"
@@ -33,23 +33,22 @@ class Recovery {
   // Keeps `status` current, apart from its reason and duration. `acceptances` may change during
   // the recovery, which sets their outcomes.
   Recovery(const ControllerContext& context, RecoveryStatus& status, PlanAcceptances& acceptances,
-           const HistoryConflictMonitor& conflicts);
+           HistoryGuard& history_guard);
 
   Task<RecoveredGeneration> run();
 
   // How long the recovery has lacked the coordinators, the old logs or the nodes to recruit.
   Duration get_blocked_duration() const;
 
-  // Whether the recovery waits for a forked history, which the register may lack yet, or has begun
-  // the wait for the teams. A successor would repeat the latter even after absent_team_wait.
+  // Whether the recovery has begun the wait for the teams, which a successor would repeat even
+  // after absent_team_wait.
   bool has_wait_state() const;
 
  private:
   Task<Result<RecoveredGeneration>> run_attempt();
   Task<Status> claim_register();
   Task<Status> write_waiting_requests();
-  Task<Status> wait_for_end_of_conflict();
-  Task<Status> write_conflict();
+  Task<> stop_generation();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
   Task<Status> write_accepted_plan(const LogFence& fence, const RecoveryPoint& point);
   Task<Status> check_accepted_plan(const LogFence& fence, const RecoveryPoint& point);
@@ -68,14 +67,13 @@ class Recovery {
   bool is_forced() const;
   RecoveryKind classify_recovery(const RecoveryPoint& point) const;
   Result<RecoveryPoint> choose_point(const LogFence& fence, Duration elapsed);
-  Status check_node_knowledge() const;
   Version get_known_committed_version(bool is_forced) const;
   void report_progress(RecoveryPhase phase, std::string waiting_for);
 
   ControllerContext context_;
   RecoveryStatus& status_;
   PlanAcceptances& acceptances_;
-  const HistoryConflictMonitor& conflicts_;
+  HistoryGuard& history_guard_;
   Recruiter recruiter_;
   Duration last_progress_time_;
   Duration start_time_ = last_progress_time_;

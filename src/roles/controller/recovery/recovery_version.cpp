@@ -75,7 +75,7 @@ std::string describe_replica(const FencedReplica& replica) {
 }
 
 // `missing_logs` completes the phrase "waiting for". `has_any_log` says whether a log of any group
-// has answered, in which case `force-coordinators` would keep the generation.
+// has answered, which makes a restore less likely.
 Error make_wait_error(std::string_view missing_logs, const FencedGroup& group,
                       bool has_any_log = true) {
   std::string text;
@@ -85,9 +85,8 @@ Error make_wait_error(std::string_view missing_logs, const FencedGroup& group,
   }
   const std::string_view restore_advice =
       !has_any_log && std::ranges::all_of(group, lacks_log)
-          ? "if these nodes were restored from snapshots, run `cirruskv force-coordinators "
-            "--accept-data-loss` with all coordinators' addresses, which returns to the logs that "
-            "the snapshots hold; otherwise "
+          ? "if only these nodes were restored from snapshots, stop every node, restore them all "
+            "and run `cirruskv mark-restored`; otherwise "
           : "";
   return make_error(ErrorCode::unavailable,
                     "{} ({}); {}start the nodes with their current disks, or if those are lost for "
