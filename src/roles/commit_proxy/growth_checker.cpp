@@ -80,6 +80,8 @@ Task<Status> GrowthChecker::measure_growth(Transaction& transaction) {
   for (const KeyRange& range : bound.get_counted_ranges()) {
     CIRRUS_PROBE("a commit over a storage quota frees stored rows");
     request.read_ranges.push_back({range.begin, range.end});
+    // The client may have omitted the write conflict that stops others from counting these rows.
+    if (!request.do_mutations_conflict) request.write_ranges.push_back({range.begin, range.end});
   }
   request.read_version = context.version;
   transaction.summary.growth = bound.get_growth();

@@ -9,8 +9,8 @@
 namespace cirrus::commit_proxy {
 
 // Measures what the commits of tenants over their storage quota would add, by reading the rows that
-// they remove or replace. Those rows become read conflict ranges, so that no two commits count the
-// same row. Every other commit passes at once.
+// they remove or replace. Those rows become read and write conflict ranges, so that no two commits
+// count the same row. Every other commit passes at once.
 class GrowthChecker {
  public:
   using Consumer = std::function<void(TransactionPointer)>;

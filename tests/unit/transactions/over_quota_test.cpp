@@ -74,18 +74,22 @@ TEST_F(OverQuota, OnlyRowsThatAreRemovedCountAndEachCountsOnce) {
 }
 
 TEST_F(OverQuota, ConcurrentCommitsCannotCountTheSameRow) {
-  std::deque<Transaction> transactions;
-  std::vector<Future<Status>> commits;
-  for (int index = 0; index < 20; ++index) {
-    Transaction& transaction = transactions.emplace_back(database_);
-    transaction.clear(make_item_key(0));
-    transaction.set(fmt::format("copy/{}", index), item_);
-    commits.push_back(start_task(transaction.commit()));
+  for (const bool has_write_conflict : {true, false}) {
+    std::deque<Transaction> transactions;
+    std::vector<Future<Status>> commits;
+    for (int index = 0; index < 20; ++index) {
+      Transaction& transaction = transactions.emplace_back(database_);
+      if (!has_write_conflict) transaction.skip_next_write_conflict();
+      transaction.clear(make_item_key(has_write_conflict ? 0 : 1));
+      transaction.set(fmt::format("copy/{}/{}", has_write_conflict, index), item_);
+      commits.push_back(start_task(transaction.commit()));
+    }
+    std::map<std::string, int> outcome_counts;
+    for (const Future<Status>& commit : commits) ++outcome_counts[wait_for_outcome(commit)];
+    EXPECT_EQ(outcome_counts,
+              (std::map<std::string, int>{{"ok", 1}, {"storage_quota_exceeded", 19}}))
+        << "has_write_conflict=" << has_write_conflict;
   }
-  std::map<std::string, int> outcome_counts;
-  for (const Future<Status>& commit : commits) ++outcome_counts[wait_for_outcome(commit)];
-  EXPECT_EQ(outcome_counts,
-            (std::map<std::string, int>{{"ok", 1}, {"storage_quota_exceeded", 19}}));
 }
 
 TEST_F(OverQuota, GrowthOfStoredRowsEndsAtTheTolerance) {
