@@ -45,7 +45,7 @@ class Node {
   Node(rpc::Transport& transport, const NodeOptions& options, const NodeIdentity& identity,
        DiskSpace space)
       : options_(options),
-        info_{identity.node_id, options.public_address, options.zone},
+        info_{identity.node_id, options.public_address, options.zone, options.availability_zone},
         boot_generation_(identity.newest_generation),
         metadata_(transport, views_),
         context_{transport.get_runtime(),

@@ -26,12 +26,14 @@ struct NodeOptions {
   std::string zone;
   // Whether `zone` is only the host name of a machine that may share its hardware with others.
   bool is_zone_guessed = false;
+  std::string availability_zone;  // Optional.
   NodeCapabilities capabilities;
   rpc::TransportOptions transport;  // The node fills in the cluster id.
   RoleOptions roles;
   EngineOpener open_engine;
-  // Serves /metrics and /health over HTTP. It is off by default because it has no authentication;
-  // set it on a network that only the monitoring system reaches (docs/monitoring.md).
+  // Serves the endpoints of Monitoring over HTTP. It is off by default because it has no
+  // authentication; set it on a network that only the monitoring system reaches
+  // (docs/monitoring.md).
   std::optional<Address> metrics_address;
   // Off, because the endpoint has no authentication. Tenant series are then labelled with ids.
   bool do_metrics_name_tenants = false;

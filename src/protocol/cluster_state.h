@@ -35,11 +35,13 @@ constexpr uint32_t kMaxProxyCount = 64;
 constexpr uint32_t kMaxResolverCount = 32;
 constexpr uint32_t kMaxLogGroupCount = 32;
 
-// A planned outage: until `end_version`, no storage node of `zone` is replaced for being down.
+// A planned outage: until `end_version`, no storage node of `zone`, or else of `availability_zone`,
+// is replaced for being down.
 struct Maintenance {
   std::string zone;
   Version end_version = 0;
-  CIRRUS_STORED_FIELDS((1, zone), (2, end_version));
+  std::string availability_zone;
+  CIRRUS_STORED_FIELDS((1, zone), (2, end_version), (3, availability_zone));
 
   friend bool operator==(const Maintenance&, const Maintenance&) = default;
 };
@@ -48,10 +50,12 @@ struct Maintenance {
 struct DrainTarget {
   std::string address;  // HOST:PORT, or HOST for all its nodes.
   std::string zone;
-  CIRRUS_STORED_FIELDS((1, address), (2, zone));
+  std::string availability_zone;
+  CIRRUS_STORED_FIELDS((1, address), (2, zone), (3, availability_zone));
 
   bool contains(const NodeInfo& node) const {
     if (!zone.empty()) return node.zone == zone;
+    if (!availability_zone.empty()) return node.availability_zone == availability_zone;
     return node.address.host == address || node.address.to_string() == address;
   }
 

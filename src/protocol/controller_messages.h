@@ -61,7 +61,10 @@ inline bool has_recoverable_copy(TeamId team, const TeamMember& member, const No
 
 struct ListNodesReply {
   std::vector<NodeStatus> nodes;
-  CIRRUS_FIELDS((1, nodes));
+  // The availability zones that are down or have just returned. Their storage nodes are not
+  // replaced.
+  std::vector<std::string> awaited_availability_zones;
+  CIRRUS_FIELDS((1, nodes), (2, awaited_availability_zones));
 };
 
 // Lists the nodes that have registered with this controller.
@@ -124,6 +127,8 @@ struct ControllerStatus {
   RecoveryStatus recovery;
   std::optional<ClusterView> view;  // The last one that this controller published.
   std::vector<NodeStatus> nodes;
+  std::vector<std::string> awaited_availability_zones;  // See ListNodesReply.
+  uint32_t spare_storage_count = 0;                     // The configured or the automatic one.
   Version committed_version = 0;
   uint32_t planned_coordinator_count = 0;  // Above that of `view` until more zones have one.
 
@@ -133,7 +138,8 @@ struct ControllerStatus {
   uint64_t tenant_count = 0;
 
   std::optional<ControllerTime> time;  // Absent from version 0.2.0.
-  CIRRUS_FIELDS((1, address), (2, recovery), (3, view), (4, nodes), (5, committed_version),
+  CIRRUS_FIELDS((1, address), (2, recovery), (3, view), (4, nodes),
+                (40, awaited_availability_zones), (41, spare_storage_count), (5, committed_version),
                 (6, planned_coordinator_count), (7, metadata_position), (8, teams),
                 (9, tenant_count), (13, time));
 };
@@ -141,6 +147,16 @@ struct ControllerStatus {
 struct ControllerStatusRequest {
   static constexpr rpc::MessageSpec kSpec{"controller.get_status", rpc::Access::administrator};
   using Reply = ControllerStatus;
+};
+
+// Succeeds if, at some time after the arrival of the request, the zone of `node` could stop. Fails
+// with operation_failed otherwise.
+struct CheckStopRequest {
+  static constexpr rpc::MessageSpec kSpec{"controller.check_stop"};
+  using Reply = rpc::Empty;
+
+  NodeInfo node;
+  CIRRUS_FIELDS((1, node));
 };
 
 struct ShardReplicas {

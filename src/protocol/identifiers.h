@@ -102,7 +102,8 @@ struct NodeInfo {
   NodeId id = 0;
   Address address;
   std::string zone;
-  CIRRUS_STORED_FIELDS((1, id), (2, address), (3, zone));
+  std::string availability_zone;  // The failure domain above `zone`; empty if the node has none.
+  CIRRUS_STORED_FIELDS((1, id), (2, address), (3, zone), (4, availability_zone));
 
   // The storage service has the node's id, so a wiped node at an old address is another service.
   rpc::Endpoint get_storage_endpoint() const { return {address, id}; }

@@ -114,9 +114,14 @@ SimulatedCluster::SimulatedCluster(uint64_t seed, ClusterOptions options)
   run(create_cluster_with_retries(transport_, cluster_file_.coordinators, options_));
 }
 
-const Machine& SimulatedCluster::add_machine(const MachineLayout& layout) {
+const Machine& SimulatedCluster::add_machine(const MachineLayout& layout,
+                                             std::optional<std::string> availability_zone) {
   const size_t machine_index = machines_.size();
   Machine& machine = machines_.emplace_back(Machine{fmt::format("m{}", machine_index), layout, {}});
+  if (const size_t count = options_.availability_zone_count; count > 0) {
+    machine.availability_zone = fmt::format("az{}", machine_index % count);
+  }
+  if (availability_zone.has_value()) machine.availability_zone = *std::move(availability_zone);
   for (const NodeCapabilities& capabilities : layout) {
     Process& process = world_.add_process(make_node_name(machine_index, machine.nodes.size()));
     machine.nodes.push_back(&process);
@@ -172,6 +177,7 @@ Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
   options.listen_address = process.get_address();
   options.public_address = settings.public_address;
   options.zone = settings.machine->zone;
+  options.availability_zone = settings.machine->availability_zone;
   options.capabilities = settings.capabilities;
   options.transport = options_.transport;
   if (settings.version == SoftwareVersion::later) {

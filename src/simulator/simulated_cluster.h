@@ -14,6 +14,7 @@ struct Machine {
   std::string zone;
   MachineLayout layout;
   ProcessList nodes;
+  std::string availability_zone;  // "az0", "az1", ..., or empty.
 };
 
 // A later version is this code with two more fields, 1000 and 1001, in every struct that it sends.
@@ -46,7 +47,9 @@ class SimulatedCluster {
   World& get_world() { return world_; }
   const ClusterOptions& get_options() const { return options_; }
 
-  const Machine& add_machine(const MachineLayout& layout);
+  // Without `availability_zone`, the machine's index selects one.
+  const Machine& add_machine(const MachineLayout& layout,
+                             std::optional<std::string> availability_zone = {});
   const std::deque<Machine>& get_machines() const { return machines_; }
   const Machine& get_machine(const Process& node) const {
     return *nodes_.at(node.get_name()).machine;
@@ -74,7 +77,10 @@ class SimulatedCluster {
     nodes_.at(node.get_name()).capabilities = capabilities;
   }
 
-  // Takes effect at the next start of each node.
+  // Both take effect at the next start of each node.
+  void set_availability_zone(size_t machine_index, std::string availability_zone) {
+    machines_.at(machine_index).availability_zone = std::move(availability_zone);
+  }
   void install_software(const Machine& machine, SoftwareVersion version);
 
   // Constructs a Database that a crash of `process` destroys.

@@ -36,6 +36,10 @@ struct ControllerOptions {
   // Placement avoids a node for this long after a fault. It doubles with each repeated fault.
   Duration fault_penalty_duration = 30s;
   Duration dead_node_retention = 600s;
+  // The storage nodes of an availability zone that is down are replaced only after the first. Once
+  // it has returned, those that are still down get as long as it was down, up to the second.
+  Duration availability_zone_outage_timeout = 1h;
+  Duration availability_zone_return_timeout = 5min;
 
   // Recovery. A new controller recruits once no node has registered for the quiet period.
   Duration registration_quiet_period = 100ms;

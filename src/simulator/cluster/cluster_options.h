@@ -35,6 +35,9 @@ struct ClusterOptions {
   std::vector<MachineLayout> machines =
       std::vector<MachineLayout>(6, {kStatelessOnly, kLogOnly, kStorageOnly});
 
+  // If not 0, the machines take turns in this many availability zones.
+  size_t availability_zone_count = 0;
+
   // The first node of each of the first machines is a coordinator.
   size_t coordinator_count = 5;
 
