@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/call_set.h"
-#include "protocol/history_fork.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 

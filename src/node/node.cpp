@@ -18,7 +18,6 @@
 #include "node/role_host.h"
 #include "node/session_options.h"
 #include "node/speed_monitor.h"
-#include "protocol/history_fork.h"
 #include "protocol/salvage_messages.h"
 #include "roles/backup/backup.h"
 #include "roles/coordinator/coordinator.h"

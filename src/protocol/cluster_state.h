@@ -131,8 +131,11 @@ struct LogGroup {
   // Set if an operator has given up the logs with the later versions, or if a retired generation
   // was reinstated without them. To readers, these are trimmed.
   std::optional<Version> last_readable_version;
+  // The replicas whose nodes the last `force-coordinators` did not reach. The operator has accepted
+  // the loss of what only they hold.
+  std::vector<rpc::ServiceId> abandoned_replicas;
   CIRRUS_STORED_FIELDS((1, replicas), (2, last_surviving_version), (3, forced_version),
-                       (4, last_readable_version));
+                       (4, last_readable_version), (5, abandoned_replicas));
 
   friend bool operator==(const LogGroup&, const LogGroup&) = default;
 };

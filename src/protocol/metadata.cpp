@@ -35,7 +35,9 @@ class Metadata::Update {
     const uint64_t next_number =
         std::max(metadata_.next_tenant_number_, get_tenant_number(tenant.id) + 1);
     const uint64_t increment = next_number - metadata_.next_tenant_number_;
-    if (increment >= kUnprovenJump / 2 && metadata_.next_tenant_number_ > kOutcomeBucketCount) {
+    // Disk formats 1 and 2 record a fork only in the size of the increment.
+    const bool follows_fork = change.follows_fork.value_or(increment >= kUnprovenJump / 2);
+    if (follows_fork && metadata_.next_tenant_number_ > kOutcomeBucketCount) {
       metadata_.fork_tenant_numbers_.push_back(metadata_.next_tenant_number_ - 1);
     }
     metadata_.skipped_tenant_count_ += increment;

@@ -130,7 +130,10 @@ inline constexpr bool kIsRangeMapPaged<Shard> = true;
 struct PutTenant {
   static constexpr uint32_t kVariantNumber = 1;
   TenantInfo tenant;
-  CIRRUS_STORED_FIELDS((1, tenant));
+  // Whether a recovery that may have lost commits separates a new tenant from the one with the
+  // highest number so far. Empty in disk formats 1 and 2.
+  std::optional<bool> follows_fork;
+  CIRRUS_STORED_FIELDS((1, tenant), (2, follows_fork));
 };
 struct RemoveTenant {
   static constexpr uint32_t kVariantNumber = 2;
@@ -266,7 +269,7 @@ class Metadata {
   const RangeMap<Shard>& get_shards() const { return shards_; }
 
   uint64_t get_next_tenant_number() const { return next_tenant_number_; }
-  // The last tenant number before each jump of the numbers, which a lossy recovery causes.
+  // The last tenant number before each PutTenant with `follows_fork`.
   const std::vector<uint64_t>& get_fork_tenant_numbers() const { return fork_tenant_numbers_; }
   TeamId get_next_team_id() const { return next_team_id_; }
   uint64_t get_removed_tenant_count() const {

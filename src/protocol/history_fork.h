@@ -1,3 +1,0 @@
-#pragma once
-
-#include "protocol/cluster_state.h"
