@@ -20,9 +20,11 @@ A wrong guess: that an old node would log the refusal that it receives. It does 
 The earlier fixtures need `force-coordinators`, because their ports vary. The history fixture has fixed addresses, so it alone tests an unattended upgrade.
 `test_upgrade.py` ran the real 0.3.0: both client libraries committed through the upgrade, with and without TLS, and passed the audit.
 
+`ReadVersionReply::accepted_loss_version` only made up for views from nodes of 0.2.0. Clients of 0.3.0 take the field as optional, and make the same
+comparison with `skipped_versions` of their view, so it is deleted, with the test that imitated such a view.
+
 ## Code for 0.2.0 that is still to delete
 
 - `NodeIdentity::is_retired` and `RecruitLogRequest::is_node_undrained`, with `Drain.RetiredNodeRefusesALogAfterARestartWithoutAView`.
 - The branches for an absent `ControllerStatus::time`.
-- `ReadVersionReply::accepted_loss_version`, which clients of 0.3.0 read, with `old_node_view_test.cpp`.
 - The request variant behind `CopyIsOfferedToADistributorThatListsNoLoss`, and the second proof of a salvage in storage.

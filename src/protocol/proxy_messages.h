@@ -15,10 +15,8 @@ struct ReadVersionReply {
   Version version = 0;
   LastWrites last_writes;            // Of the request's `first_reads`.
   bool should_redraw_proxy = false;  // This proxy has more than its share of the requests.
-  // That of the ClusterState; absent unless an operator has accepted a loss.
-  std::optional<Version> accepted_loss_version;
-  CIRRUS_FIELDS((1, version), (2, last_writes), (3, should_redraw_proxy),
-                (4, accepted_loss_version));
+  // Field 4 must stay unused, because clients of 0.3.0 read it as the version of an accepted loss.
+  CIRRUS_FIELDS((1, version), (2, last_writes), (3, should_redraw_proxy));
 };
 
 // One request serves every transaction that the client batched into it.

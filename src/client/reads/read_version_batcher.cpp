@@ -80,8 +80,7 @@ Task<> ReadVersionBatcher::send_batch() {
   can_send_.notify_all();
 
   if (reply.is_ok()) {
-    const Status status =
-        check_history(known_version, reply->version, reply->accepted_loss_version.value_or(0));
+    const Status status = check_history(known_version, reply->version);
     if (!status.is_ok()) reply = status.get_error();
   }
   batch.last_writes.set_value(reply.is_ok() ? std::move(reply->last_writes) : LastWrites{});
@@ -92,15 +91,11 @@ Task<> ReadVersionBatcher::send_batch() {
 }
 
 // Requires: the client had observed `known_version` before it requested `read_version`.
-Status ReadVersionBatcher::check_history(Version known_version, Version read_version,
-                                         Version accepted_loss_version) {
+Status ReadVersionBatcher::check_history(Version known_version, Version read_version) {
   SeenVersions& seen_versions = *observation_.seen_versions;
   if (read_version < known_version) seen_versions.record_loss(known_version);
   const Version highest_version = seen_versions.get_highest_version();
-  // The view lists an accepted loss too, unless it comes from a node of 0.2.0.
-  if (highest_version != 0 && highest_version < accepted_loss_version) {
-    seen_versions.record_loss(highest_version);
-  }
+  // A proxy serves one generation, so a view that names it lists every loss before its versions.
   for (const VersionJump& jump : follower_.get_view()->skipped_versions) {
     if (jump.from_version < highest_version && highest_version < jump.to_version) {
       seen_versions.record_loss(highest_version);

@@ -68,7 +68,7 @@ class ReadVersionBatcher {
                        Future<Result<Version>> result);
   bool can_send_batch() const;
   Task<> send_batch();
-  Status check_history(Version known_version, Version read_version, Version accepted_loss_version);
+  Status check_history(Version known_version, Version read_version);
 
   Runtime& runtime_;
   const ViewFollower& follower_;

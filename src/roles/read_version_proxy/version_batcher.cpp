@@ -109,11 +109,9 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
   const auto begin =
       result.is_ok() ? sent_batches_.begin() : sent_batches_.lower_bound(batch_index);
   const auto end = sent_batches_.upper_bound(batch_index);
-  const Version loss_version = view_->state.accepted_loss_version;
   for (auto& [index, batch] : std::ranges::subrange(begin, end)) {
     release_requests(batch);
-    batch.send_result(result, balancer_,
-                      loss_version != 0 ? std::optional(loss_version) : std::nullopt);
+    batch.send_result(result, balancer_);
   }
   sent_batches_.erase(begin, end);
 }
@@ -129,13 +127,12 @@ void VersionBatcher::release_requests(const Batch& batch) {
 }
 
 void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply,
-                                        const ClientBalancer& balancer,
-                                        std::optional<Version> accepted_loss_version) {
+                                        const ClientBalancer& balancer) {
   for (Request& request : requests) {
     if (reply.is_ok()) {
-      request.responder.reply(
-          {reply->committed_version, query->get_last_writes(request.first_reads),
-           balancer.should_redirect(request.responder.get_connection_id()), accepted_loss_version});
+      request.responder.reply({reply->committed_version,
+                               query->get_last_writes(request.first_reads),
+                               balancer.should_redirect(request.responder.get_connection_id())});
     } else {
       request.responder.fail(reply.get_error());
     }

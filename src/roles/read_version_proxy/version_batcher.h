@@ -48,8 +48,7 @@ class VersionBatcher {
   };
 
   struct Batch {
-    void send_result(const Result<CommittedVersionReply>& reply, const ClientBalancer& balancer,
-                     std::optional<Version> accepted_loss_version);
+    void send_result(const Result<CommittedVersionReply>& reply, const ClientBalancer& balancer);
 
     std::vector<Request> requests;
     VersionFuture result;
