@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "roles/controller/controller.h"
 #include "roles/coordinator/coordinator.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
@@ -62,8 +61,24 @@ ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, 
 
 void ControllerHost::withdraw() {
   tasks_.cancel_all();
-  controller_.reset();
+  if (controller_ != nullptr) stop_controller();
   elector_.set_penalty(std::nullopt);
+}
+
+std::optional<UnfinishedRecovery> ControllerHost::find_unfinished_recovery() const {
+  if (!unfinished_recovery_.has_value()) return std::nullopt;
+  UnfinishedRecovery recovery = *unfinished_recovery_;
+  const ClusterView* view = context_.views.get().get();
+  if (view != nullptr && view->get_generation().id > recovery.published_generation)
+    return std::nullopt;
+  recovery.duration += context_.runtime.get_time() - term_end_time_;
+  return recovery;
+}
+
+void ControllerHost::stop_controller() {
+  unfinished_recovery_ = controller_->find_unfinished_recovery();
+  term_end_time_ = context_.runtime.get_time();
+  controller_.reset();
 }
 
 Task<> ControllerHost::serve_terms() {
@@ -77,7 +92,7 @@ Task<> ControllerHost::serve_terms() {
         start_controller(context_, *options_.roles.controller, {contacts.begin(), contacts.end()},
                          [this] { return links_.is_port_blocked(); });
     co_await race(wait_until_term_ends(term_id), resign_on_failure());
-    controller_.reset();
+    stop_controller();
     context_.runtime.log(Severity::info, "controller_stopped", "term {:x}", term_id);
     context_.health_changed.notify_all();
   }

@@ -4,6 +4,7 @@
 
 #include "node/link_monitor.h"
 #include "node/node.h"
+#include "roles/controller/controller.h"
 
 namespace cirrus::node {
 
@@ -16,11 +17,16 @@ class ControllerHost {
   // Null outside a term.
   const Role* get_controller() const { return controller_.get(); }
 
+  // Returns the recovery that this node's last term left unfinished, until a later generation
+  // is published.
+  std::optional<UnfinishedRecovery> find_unfinished_recovery() const;
+
   // Ends a running term, and the candidacy for good.
   void withdraw();
 
  private:
   Task<> serve_terms();
+  void stop_controller();
   Task<> wait_until_term_ends(uint64_t term_id);
   Task<> resign_on_failure();
   Task<> follow_fitness();
@@ -30,7 +36,9 @@ class ControllerHost {
   const NodeOptions& options_;
   Elector& elector_;
   const LinkMonitor& links_;
-  std::unique_ptr<Role> controller_;
+  std::unique_ptr<ControllerRole> controller_;
+  std::optional<UnfinishedRecovery> unfinished_recovery_;  // As of `term_end_time_`.
+  Instant term_end_time_;
   TaskGroup tasks_;
 };
 

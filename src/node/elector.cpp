@@ -20,6 +20,7 @@ Elector::Elector(rpc::Transport& transport, const Address& address,
                  std::vector<Address> coordinators, Duration lease)
     : transport_(transport),
       runtime_(transport.get_runtime()),
+      address_(address),
       lease_(lease),
       tally_(std::move(coordinators)),
       campaign_(runtime_.get_random(), address, lease),
@@ -55,8 +56,8 @@ void Elector::request_update() {
 Task<> Elector::watch_coordinator(Address address, Watch& watch) {
   for (uint32_t failure_count = 0;; ++failure_count) {
     watch.id = draw_identifier(runtime_.get_random());
-    rpc::Stream<ElectionState> stream =
-        transport_.open_stream({address, kCoordinatorService}, WatchElectionRequest{watch.id});
+    rpc::Stream<ElectionState> stream = transport_.open_stream(
+        {address, kCoordinatorService}, WatchElectionRequest{watch.id, address_});
     send_candidacy(address, watch);
     while (watch.id != 0) {
       Result<ElectionState> state = co_await stream.read_next();

@@ -50,6 +50,7 @@ class Elector {
 
   rpc::Transport& transport_;
   Runtime& runtime_;
+  Address address_;
   Duration lease_;
   Duration term_lease_ = lease_;
   ElectionTally tally_;

@@ -196,7 +196,20 @@ struct WatchElectionRequest {
   using Item = ElectionState;
 
   uint64_t watch_id = 0;
-  CIRRUS_FIELDS((1, watch_id));
+  Address address;  // Of the watching node.
+  CIRRUS_FIELDS((1, watch_id), (2, address));
+};
+
+struct ListWatchersReply {
+  std::vector<Address> addresses;
+  CIRRUS_FIELDS((1, addresses));
+};
+
+// Returns the nodes with an open election watch. Every running node watches every coordinator, so
+// this finds them without a controller.
+struct ListWatchersRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.list_watchers", rpc::Access::administrator};
+  using Reply = ListWatchersReply;
 };
 
 // One-way. Enters, renews or withdraws the candidacy of an open watch.

@@ -18,7 +18,7 @@ struct StatusOptions {
   // Whether to ask every node for its metrics and a current report. Otherwise the reports are those
   // of the last heartbeats.
   bool include_metrics = false;
-  // Bounds each of the few consecutive steps.
+  // Bounds each of the few consecutive steps. A read version may take three times as long.
   Duration request_timeout = 1s;
   // Further nodes to ask when no controller answers.
   std::vector<Address> known_addresses;
@@ -33,7 +33,8 @@ struct ObservedNode : NodeStatus {
 };
 
 struct ClusterStatus {
-  // A proxy issued a read version, and every shard has a live replica.
+  // A proxy issued a read version, every shard has a live replica, and no recovery has ended the
+  // generation.
   bool is_available = false;
   // Every shard, every retained log and the current cluster state are on the disks of live nodes in
   // `replica_count` zones, and every coordinator can vote.
@@ -52,6 +53,9 @@ struct ClusterStatus {
   std::vector<TenantSize> largest_tenants;
 
   GenerationId get_generation() const { return view ? view->get_generation().id : 0; }
+  bool is_recovering() const {
+    return controller && controller->recovery.phase != RecoveryPhase::complete;
+  }
   const ObservedNode* find_node(NodeId node) const;
   // A recently committed version. Requires: `view` and `controller` are set.
   Version get_committed_version() const;

@@ -11,6 +11,7 @@
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
 #include "roles/controller/placement/coordinator_plan.h"
+#include "roles/controller/recovery/recovery_duration.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
@@ -38,7 +39,7 @@ std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
 }
 
 // Alternates between a Recovery and a GenerationSupervisor, and answers nodes, clients and tools.
-class Controller final : public Role {
+class Controller final : public ControllerRole {
  public:
   Controller(RoleContext context, const ControllerOptions& options,
              std::vector<Address> coordinators, std::function<bool()> is_port_blocked)
@@ -74,7 +75,23 @@ class Controller final : public Role {
             {"registered_node_count", static_cast<double>(registry_.get_records().size())}};
   }
 
+  std::optional<UnfinishedRecovery> find_unfinished_recovery() const override {
+    if (recovery_status_.phase == RecoveryPhase::complete) return std::nullopt;
+    return describe_running_recovery();
+  }
+
  private:
+  UnfinishedRecovery describe_running_recovery() const {
+    return include_earlier_terms(registry_, context_.runtime.get_time() - recovery_start_time_,
+                                 recovery_status_.reason);
+  }
+
+  void update_recovery_start(RecoveryStatus& status) const {
+    UnfinishedRecovery recovery = describe_running_recovery();
+    status.duration = recovery.duration;
+    status.reason = std::move(recovery.reason);
+  }
+
   Task<> run_clock() {
     for (;;) {
       const Instant start_time = context_.runtime.get_time();
@@ -199,7 +216,7 @@ class Controller final : public Role {
     if (has_last_generation_committed_) pings.spawn(resign_if_zones_are_unreachable());
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
-    recovery_status_.duration = context_.runtime.get_time() - recovery_start_time_;
+    update_recovery_start(recovery_status_);
     ++recovery_count_;
     const Generation& generation = store_.get_state().generations.back();
     context_.runtime.log(Severity::info, "recovery_completed",
@@ -269,7 +286,7 @@ class Controller final : public Role {
     if (supervisor_) {
       status.committed_version = supervisor_->get_detector().get_committed_version();
     } else {
-      status.recovery.duration = context_.runtime.get_time() - recovery_start_time_;
+      update_recovery_start(status.recovery);
     }
     return status;
   }
@@ -373,9 +390,10 @@ class Controller final : public Role {
 }  // namespace
 }  // namespace controller
 
-std::unique_ptr<Role> start_controller(RoleContext context, const ControllerOptions& options,
-                                       std::vector<Address> coordinators,
-                                       std::function<bool()> is_port_blocked) {
+std::unique_ptr<ControllerRole> start_controller(RoleContext context,
+                                                 const ControllerOptions& options,
+                                                 std::vector<Address> coordinators,
+                                                 std::function<bool()> is_port_blocked) {
   return std::make_unique<controller::Controller>(context, options, std::move(coordinators),
                                                   std::move(is_port_blocked));
 }

@@ -90,10 +90,17 @@ struct ControllerOptions {
   Duration backup_generation_hold_timeout = 60s;
 };
 
+class ControllerRole : public Role {
+ public:
+  // Returns the running recovery, including the part of it that earlier controllers have run.
+  virtual std::optional<UnfinishedRecovery> find_unfinished_recovery() const = 0;
+};
+
 // Recovers the cluster and publishes views. The node runs it while it holds the election.
 // `is_port_blocked` returns whether the coordinators of other zones cannot connect to the node.
-std::unique_ptr<Role> start_controller(RoleContext context, const ControllerOptions& options,
-                                       std::vector<Address> coordinators,
-                                       std::function<bool()> is_port_blocked);
+std::unique_ptr<ControllerRole> start_controller(RoleContext context,
+                                                 const ControllerOptions& options,
+                                                 std::vector<Address> coordinators,
+                                                 std::function<bool()> is_port_blocked);
 
 }  // namespace cirrus

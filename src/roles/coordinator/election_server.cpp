@@ -22,6 +22,7 @@ ElectionServer::ElectionServer(Runtime& runtime)
 void ElectionServer::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ElectionServer::handle_get);
   service.add_handler(this, &ElectionServer::handle_watch);
+  service.add_handler(this, &ElectionServer::handle_list_watchers);
   service.add_handler(this, &ElectionServer::handle_campaign);
   service.add_handler(this, &ElectionServer::handle_extend_lease);
 }
@@ -41,8 +42,15 @@ Result<ElectionState> ElectionServer::handle_get(const GetElectionRequest& /*req
 // Not a coroutine, so that the watch exists when the next message of its connection arrives.
 void ElectionServer::handle_watch(const WatchElectionRequest& request,
                                   rpc::StreamWriter<ElectionState> writer) {
-  open_watches_.insert(request.watch_id);
+  open_watches_[request.watch_id] = request.address;
   tasks_.spawn(serve_watch(request.watch_id, std::move(writer)));
+}
+
+Result<ListWatchersReply> ElectionServer::handle_list_watchers(
+    const ListWatchersRequest& /*request*/) {
+  ListWatchersReply reply;
+  for (const auto& [watch_id, address] : open_watches_) reply.addresses.push_back(address);
+  return reply;
 }
 
 void ElectionServer::handle_campaign(const CampaignMessage& message) {

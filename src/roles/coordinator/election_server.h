@@ -18,6 +18,7 @@ class ElectionServer {
  private:
   Result<ElectionState> handle_get(const GetElectionRequest& request);
   void handle_watch(const WatchElectionRequest& request, rpc::StreamWriter<ElectionState> writer);
+  Result<ListWatchersReply> handle_list_watchers(const ListWatchersRequest& request);
   void handle_campaign(const CampaignMessage& message);
   void handle_extend_lease(const ExtendLeaseMessage& message);
 
@@ -27,7 +28,7 @@ class ElectionServer {
   void publish_nominee();
 
   Runtime& runtime_;
-  HashSet<uint64_t> open_watches_;
+  HashMap<uint64_t, Address> open_watches_;  // The watching nodes, by watch id.
   Nomination nomination_;
   ElectionState state_;
   Condition state_changed_;
