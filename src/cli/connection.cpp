@@ -47,6 +47,17 @@ Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& opt
   return settings;
 }
 
+Status write_forced_cluster_file(const std::string& path, const ClusterFile& cluster_file) {
+  CIRRUS_RETURN_IF_ERROR(write_cluster_file(path, cluster_file));
+  // In a read-only directory only the cluster file itself is writable.
+  const Status status = write_incarnation_file(path, cluster_file.incarnation);
+  if (!status.is_ok()) {
+    fmt::print(stderr, "warning: the incarnation is not recorded: {}\n",
+               status.get_error().message);
+  }
+  return {};
+}
+
 Status run_with_cluster(const ConnectionOptions& options, const SessionFunction& function) {
   const Result<ConnectionSettings> settings = load_connection_settings(options);
   CIRRUS_RETURN_IF_ERROR(settings);

@@ -33,6 +33,9 @@ struct ConnectionSettings {
 // Reads the files that `options` names. For commands that run event loops of their own.
 Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& options);
 
+// Writes the cluster file and its incarnation after a forced change of the coordinators.
+Status write_forced_cluster_file(const std::string& path, const ClusterFile& cluster_file);
+
 struct ClusterSession {
   Runtime& runtime;
   rpc::Transport& transport;

@@ -26,11 +26,12 @@ Task<Status> replace_coordinators(ClusterSession& session, const ForceOptions& o
   }
   const ForceCoordinatorsRequest request{session.settings.cluster_file.coordinators,
                                          cluster_file.coordinators};
-  const Result<rpc::Empty> reply = co_await session.transport.call(
+  const Result<ClusterIncarnation> reply = co_await session.transport.call(
       {cluster_file.coordinators.front(), kCoordinatorService}, request);
   CIRRUS_CO_RETURN_IF_ERROR(reply);
+  cluster_file.incarnation = *reply;
   fmt::print("The cluster file is now: {}\n", cluster_file.to_string());
-  co_return write_cluster_file(options.connection.cluster_file_path, cluster_file);
+  co_return write_forced_cluster_file(options.connection.cluster_file_path, cluster_file);
 }
 
 }  // namespace

@@ -79,8 +79,8 @@ Task<Status> recover_cluster(ClusterSession& session, const RecoverArguments& ar
   const RecoverOutcome outcome =
       co_await run_recover_procedure(session.transport, cluster_file, *options, print_output);
   if (outcome.new_cluster_file.has_value()) {
-    CIRRUS_CO_RETURN_IF_ERROR(
-        write_cluster_file(arguments.connection.cluster_file_path, *outcome.new_cluster_file));
+    CIRRUS_CO_RETURN_IF_ERROR(write_forced_cluster_file(arguments.connection.cluster_file_path,
+                                                        *outcome.new_cluster_file));
   }
   if (outcome.is_applied)
     co_await print_recovered_tenants(session, outcome.new_cluster_file.value_or(cluster_file));

@@ -1,6 +1,8 @@
 #include "node/fenced_node.h"
 
+#include "base/software_version.h"
 #include "node/incarnation_exchange.h"
+#include "node/monitoring.h"
 #include "runtime/disk_space.h"
 
 namespace cirrus::node {
@@ -23,8 +25,19 @@ Task<Error> run_fenced_node(rpc::Transport& transport, const NodeOptions& option
   // The cluster file may name later coordinators than the stored fence.
   std::ranges::copy(options.cluster_file.coordinators, std::back_inserter(fence.coordinators));
   identity->fence = std::move(fence);
-  const IncarnationExchange exchange(
-      transport, {identity->node_id, options.public_address, options.zone}, *identity);
+  const NodeInfo node{identity->node_id, options.public_address, options.zone};
+  const IncarnationExchange exchange(transport, node, *identity);
+  std::optional<Monitoring> monitoring;
+  if (options.metrics_address.has_value()) {
+    auto listener = runtime.get_network().listen(*options.metrics_address);
+    CIRRUS_CO_RETURN_IF_ERROR(listener);
+    monitoring.emplace(transport, options, *std::move(listener), [&] {
+      NodeObservation observation{.fence_cause = identity->fence->cause};
+      observation.description.report.node = node;
+      observation.description.report.software_version = get_software_version();
+      return observation;
+    });
+  }
   co_await options.shutdown.is_requested;
   options.shutdown.is_complete.set_value(true);
   while (true) co_await sleep_forever();

@@ -5,8 +5,8 @@
 
 namespace cirrus::node {
 
-// Stores `fence` in the identity, and then only reports it to the cluster, until the shutdown. It
-// opens no role's files, and returns only if the identity cannot be written.
+// Stores `fence` in the identity, and then only reports it to the cluster and at /health, until the
+// shutdown. It opens no role's files, and returns only if that write or the listener fails.
 Task<Error> run_fenced_node(rpc::Transport& transport, const NodeOptions& options, NodeFence fence);
 
 }  // namespace cirrus::node

@@ -15,6 +15,7 @@ constexpr Duration kReadVersionTimeout = 2s;
 
 std::optional<std::string> find_local_problem(const NodeObservation& observation) {
   const NodeReport& report = observation.description.report;
+  if (observation.fence_cause) return "the node is fenced, because " + *observation.fence_cause;
   if (report.is_stopping) return "the node is stopping";
   if (!observation.is_registered) return "the node has no view from a current controller";
   const Duration stall = std::max(report.disk_stall, report.engine_call_stall);

@@ -11,6 +11,7 @@ namespace cirrus::node {
 struct NodeObservation {
   DescribeNodeReply description;
   bool is_registered = false;  // The current controller has sent a view.
+  std::optional<std::string> fence_cause;
 };
 
 // Serves /metrics and /health.

@@ -4,7 +4,6 @@
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
 
-#include "protocol/incarnation.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/shared_file.h"
 
@@ -46,9 +45,11 @@ Result<ClusterIncarnation> read_incarnation_file(const std::string& path) {
   CIRRUS_RETURN_IF_ERROR(file);
   const Result<Bytes> content = (*file)->read(0, kMaxFileBytes);
   CIRRUS_RETURN_IF_ERROR(content);
-  const std::vector<std::string> words =
+  std::vector<std::string> words =
       split_and_trim(boost::erase_first_copy(*content, kByteOrderMark), ":");
   if (words.empty()) return ClusterIncarnation{};
+  const bool is_pending = words.size() == 3 && words.back() == "pending";
+  if (is_pending) words.pop_back();
   const std::optional<uint64_t> instance_id = parse_hexadecimal_id(words.front());
   const std::optional<uint64_t> incarnation_id = parse_hexadecimal_id(words.back());
   if (words.size() != 2 || !instance_id.has_value() || !incarnation_id.has_value()) {
@@ -56,7 +57,7 @@ Result<ClusterIncarnation> read_incarnation_file(const std::string& path) {
                  "expected two hexadecimal ids, INSTANCE:INCARNATION; delete this file to accept "
                  "any incarnation"};
   }
-  return ClusterIncarnation{*instance_id, *incarnation_id};
+  return ClusterIncarnation{*instance_id, *incarnation_id, is_pending};
 }
 
 }  // namespace
@@ -117,7 +118,9 @@ Result<ClusterFile> read_cluster_file(const std::string& path) {
 Status write_incarnation_file(const std::string& path, const ClusterIncarnation& incarnation) {
   return replace_shared_file(
       get_incarnation_path(path),
-      fmt::format("{:x}:{:x}\n", incarnation.instance_id, incarnation.incarnation_id), path);
+      fmt::format("{:x}:{:x}{}\n", incarnation.instance_id, incarnation.incarnation_id,
+                  incarnation.is_pending ? ":pending" : ""),
+      path);
 }
 
 Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file) {

@@ -4,17 +4,10 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/incarnation.h"
 #include "runtime/address.h"
 
 namespace cirrus {
-
-// The incarnation to which a cluster file last led. Its clients use only that one and descendants.
-struct ClusterIncarnation {
-  uint64_t instance_id = 0;  // 0 if none is known.
-  uint64_t incarnation_id = 0;
-
-  friend bool operator==(const ClusterIncarnation&, const ClusterIncarnation&) = default;
-};
 
 // What a process needs to find its cluster. The text form is `ID@HOST:PORT,HOST:PORT,...`.
 struct ClusterFile {

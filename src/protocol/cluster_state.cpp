@@ -4,6 +4,16 @@
 
 namespace cirrus {
 
+void ClusterState::replace_coordinators(std::vector<NodeInfo> new_coordinators) {
+  constexpr size_t kMaxFormerCoordinatorCount = 64;
+  for (const NodeInfo& node : coordinators) former_coordinators.push_back(node.address);
+  coordinators = std::move(new_coordinators);
+  for (const NodeInfo& node : coordinators) std::erase(former_coordinators, node.address);
+  while (former_coordinators.size() > kMaxFormerCoordinatorCount) {
+    former_coordinators.erase(former_coordinators.begin());
+  }
+}
+
 Version ClusterState::subtract_service_versions(Version version, Version span) const {
   Version result = version - span;
   for (auto jump = recent_jumps.rbegin(); jump != recent_jumps.rend(); ++jump) {

@@ -210,11 +210,13 @@ struct ClusterState {
   Version accepted_loss_version = 0;
   // Nodes of a forked history. No generation starts until a new incarnation clears the list.
   std::vector<Address> conflicting_coordinators;
+  // Oldest first. A client compares them with its cluster file.
+  std::vector<Address> former_coordinators;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
                        (13, unused_data_holders), (37, drained_node_locations),
                        (17, team_suspension), (61, recovery_plan), (31, accepted_loss_version),
-                       (53, conflicting_coordinators));
+                       (53, conflicting_coordinators), (71, former_coordinators));
 
   // Returns null unless a plan is accepted, and not known to be applied.
   const StoredRecoveryPlan* find_accepted_plan() const {
@@ -232,6 +234,9 @@ struct ClusterState {
     std::ranges::transform(coordinators, addresses.begin(), &NodeInfo::address);
     return addresses;
   }
+
+  // Adds the addresses that `new_coordinators` lacks to `former_coordinators`.
+  void replace_coordinators(std::vector<NodeInfo> new_coordinators);
 
   // The least number of a tenant that is created in the timeline with `start_version`, or later. No
   // start version is used twice, and a cluster has far more versions than tenants. The instance id

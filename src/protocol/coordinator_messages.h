@@ -152,7 +152,7 @@ struct CreateClusterRequest {
 struct ForceCoordinatorsRequest {
   static constexpr rpc::MessageSpec kSpec{"coordinator.force_coordinators",
                                           rpc::Access::administrator};
-  using Reply = rpc::Empty;
+  using Reply = ClusterIncarnation;  // The one that the request has begun.
 
   std::vector<Address> old_coordinators;
   std::vector<Address> new_coordinators;

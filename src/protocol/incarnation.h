@@ -70,6 +70,16 @@ struct Lineage {
   friend bool operator==(const Lineage&, const Lineage&) = default;
 };
 
+// The incarnation to which a cluster file last led. Its clients use only that one and descendants.
+struct ClusterIncarnation {
+  uint64_t instance_id = 0;  // 0 if none is known.
+  IncarnationId incarnation_id = 0;
+  bool is_pending = false;  // No view has had it yet, so the nodes may still send an ancestor's.
+  CIRRUS_FIELDS((1, instance_id), (2, incarnation_id), (3, is_pending));
+
+  friend bool operator==(const ClusterIncarnation&, const ClusterIncarnation&) = default;
+};
+
 enum class IncarnationRelation : uint8_t {
   same,
   may_move,          // The peer is a descendant that has abandoned nothing that this side has seen.

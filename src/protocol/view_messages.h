@@ -22,9 +22,10 @@ struct ClientView {
   // A client that has seen a version strictly within one of these has seen an abandoned history.
   std::vector<VersionJump> skipped_versions;
   Lineage lineage;
+  std::vector<Address> former_coordinators;
   CIRRUS_FIELDS((1, id), (2, generation), (3, limits), (4, coordinators), (5, read_version_proxies),
                 (6, commit_proxies), (7, distributor), (8, instance_id), (12, skipped_versions),
-                (13, lineage));
+                (13, lineage), (71, former_coordinators));
 };
 
 // Streams the node's view once the node is in contact with a controller, and then each change.

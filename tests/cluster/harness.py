@@ -131,6 +131,29 @@ class LocalCluster:
         location = ("--directory", self.directory, "--base-port", self.base_port)
         return run_cirruskv("local", "start", *location, *arguments)
 
+    def start_after_restore(self):
+        """Starts the nodes of a marked restore, and accepts its plan. Returns the plan's text."""
+        start = self.spawn("local", "start", "--directory", self.directory)
+        try:
+            node_count = len(self.get_node_names())
+            wait_until(
+                lambda: sum(node["alive"] for node in self.get_status()["nodes"]) == node_count,
+                f"{node_count} nodes",
+            )
+            listing = wait_until(
+                lambda: re.search(
+                    r"(?s).*--accept-plan (\w+)", self.run("recover", check=False).stdout
+                ),
+                "a recovery plan",
+            )
+            assert not self.get_status()["available"]
+            self.run("recover", "--accept-plan", listing[1])
+            assert start.wait(timeout=60) == 0
+            return listing[0]
+        finally:
+            start.kill()
+            start.communicate()
+
     def stop(self):
         if (self.directory / "local.json").exists():
             run_cirruskv("local", "stop", "--directory", self.directory)

@@ -95,9 +95,14 @@ def test_zone_is_not_approved_after_a_restore(four_node_cluster, tmp_path):
         shutil.rmtree(cluster.directory / name)
         (tmp_path / "snapshots" / name).rename(cluster.directory / name)
         run_cirruskv("mark-restored", "--id", "1", "--data-directory", cluster.directory / name)
-    cluster.start()
+    logs = list((cluster.directory / zone / "logs").glob("*"))
+    cluster.start_after_restore()
     cluster.wait_until_healthy()
     assert "after-the-snapshots" not in cluster.run("shell", "--execute", "get key").stdout
+    # The plan quarantines the logs of the snapshots, which would block every drain.
+    wait_until(lambda: not any(log.exists() for log in logs), "the retirement of the logs")
+    for directory in (cluster.directory / zone).glob("quarantine-*"):
+        shutil.rmtree(directory)
 
     result = cluster.run("drain", "--zone", zone, "--timeout", 120, check=False)
     assert result.returncode == 1 and "must not be wiped as a whole" in result.stderr

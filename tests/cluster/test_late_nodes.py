@@ -58,7 +58,10 @@ def restore_and_commit(cluster, role, restore_id):
         (cluster.directory / "snapshots" / name).rename(directory)
         if restore_id:
             run_cirruskv("mark-restored", "--id", restore_id, "--data-directory", directory)
-    cluster.start()
+    if restore_id:
+        cluster.start_after_restore()
+    else:
+        cluster.start()
     cluster.run("shell", "--execute", "set key after-the-restore")
     return late_node
 

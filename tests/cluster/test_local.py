@@ -85,11 +85,14 @@ def test_force_coordinators_recovers_from_a_lost_majority(cluster):
     assert "kept" in list_tenants(cluster)
 
 
-@pytest.mark.parametrize("forces_coordinators", [False, True])
+@pytest.mark.parametrize(
+    ("forces_coordinators", "tls_arguments"), [(False, ()), (True, ()), (False, ("--tls",))]
+)
 def test_restart_of_all_coordinators_without_a_spare_peer_waits_for_the_operator(
-    small_cluster, forces_coordinators
+    make_cluster, forces_coordinators, tls_arguments
 ):
     """Either survivor could have an old disk, and the other one cannot rule that out."""
+    small_cluster = make_cluster("--combined-nodes", 3, *tls_arguments)
     small_cluster.run("tenant", "create", "kept")
     small_cluster.stop()
     shutil.rmtree(small_cluster.directory / "combined-2")

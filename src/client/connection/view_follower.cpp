@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "client/connection/history_check.h"
 #include "client/connection/revocation_follower.h"
 
 namespace cirrus::client {
@@ -39,7 +40,9 @@ Task<Status> ViewFollower::wait_for_view(Duration timeout) {
   const Instant start_time = runtime_.get_time();
   while (!view_.has_value()) {
     const Duration elapsed = runtime_.get_time() - start_time;
-    CIRRUS_CO_RETURN_IF_ERROR(lineage_status_);
+    if (elapsed >= timeout || history_status_.has_error(ErrorCode::history_diverged)) {
+      CIRRUS_CO_RETURN_IF_ERROR(history_status_);
+    }
     const bool is_refused = connection_error_.get_class() == ErrorClass::permanent;
     if (is_refused || elapsed >= timeout) co_return connection_error_;
     co_await view_changed_.wait(timeout == kNoTimeout ? timeout : timeout - elapsed);
@@ -51,7 +54,8 @@ Status ViewFollower::check_cluster() const {
   // A node that sends the view proves that the cluster exists, but not that the credential is
   // valid.
   if (connection_error_.code == ErrorCode::wrong_cluster && is_confirmed_) return {};
-  return rpc::is_refusal(connection_error_) ? connection_error_ : lineage_status_;
+  if (rpc::is_refusal(connection_error_)) return connection_error_;
+  return history_status_.has_error(ErrorCode::history_diverged) ? history_status_ : Status();
 }
 
 void ViewFollower::suspect_view() {
@@ -226,15 +230,23 @@ Task<> ViewFollower::read_views(Address node) {
       transport_.open_stream({node, kClientViewService}, WatchClientViewRequest{});
   while (true) {
     Result<ClientView> view = co_await stream.read_next();
+    Status history_status;
+    if (view.is_ok()) history_status = co_await check_history(*view);
     pending_nodes_.erase(node);
     // A stream from before the first view may lead to another instance.
     if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
-    const Status lineage_status = check_lineage(*view);
-    if (lineage_status.is_ok() || (node == controller_ && !is_confirmed_)) {
-      lineage_status_ = lineage_status;
+    // Another stream may have moved the client to a later incarnation during the check.
+    if (history_status.is_ok())
+      history_status = check_lineage(*view, discovery_.get_cluster_file());
+    if (history_status.is_ok() || (node == controller_ && !is_confirmed_)) {
+      if (history_status_.is_ok() && !history_status.is_ok()) {
+        runtime_.log(Severity::warning, "client_view_refused", "{}",
+                     history_status.get_error().message);
+      }
+      history_status_ = history_status;
     }
-    if (!lineage_status.is_ok()) {
-      CIRRUS_PROBE("client refuses the view of another incarnation");
+    if (!history_status.is_ok()) {
+      CIRRUS_PROBE("client refuses the view of another history");
       view_changed_.notify_all();
       break;
     }
@@ -252,19 +264,20 @@ Task<> ViewFollower::read_views(Address node) {
   if (!is_confirmed_) stream_changed_.notify_all();
 }
 
-// An incarnation of another instance is void, because the cluster has been created again.
-Status ViewFollower::check_lineage(const ClientView& view) const {
-  const auto& [instance_id, incarnation_id] = discovery_.get_cluster_file().incarnation;
-  if (instance_id != view.instance_id || incarnation_id == 0 ||
-      view.lineage.contains(incarnation_id)) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::history_diverged,
-      "this client belongs to incarnation {:x}, but the cluster runs {:x}, which does "
-      "not descend from it, as after a restore; to use that history, delete the "
-      ".incarnation file beside the cluster file, and open the database again",
-      incarnation_id, view.lineage.get_id());
+Task<Status> ViewFollower::check_history(ClientView view) {
+  const ClusterFile cluster_file = discovery_.get_cluster_file();
+  const bool is_accounted = co_await is_cluster_file_accounted(transport_, view, cluster_file);
+  const Status lineage_status = check_lineage(view, cluster_file);
+  if (is_accounted || (!view_.has_value() && !lineage_status.is_ok())) co_return lineage_status;
+  // The file's majority may yet answer, unless an operator has begun the history of `view`.
+  const bool is_superseded = view_.has_value() && !view_->lineage.contains(view.lineage.get_id());
+  co_return make_error(
+      is_superseded ? ErrorCode::history_diverged : ErrorCode::unavailable,
+      "the coordinators {} run a history that never had most addresses of the cluster file {}, as "
+      "after a restore from snapshots; start the nodes at those addresses, or to use that history, "
+      "open the database with the cluster file of one of its nodes",
+      ClusterFile{cluster_file.cluster_id, view.coordinators}.to_string(),
+      cluster_file.to_string());
 }
 
 // View ids repeat after an unannounced restore from snapshots, so a suspected view

@@ -15,8 +15,8 @@ namespace cirrus::client {
 // until one delivers. It tries connected nodes first, then one coordinator after another, and last
 // the controller, so that no node has all clients and a failover causes few handshakes.
 //
-// Invariant: the follower adopts only views of its cluster file's incarnation or of a descendant,
-// and only an adopted view changes that file.
+// Invariant: the follower adopts only views that pass both checks of history_check.h, and only an
+// adopted view changes its cluster file.
 class ViewFollower {
  public:
   ViewFollower(rpc::Transport& transport, ClusterFile cluster_file, const DatabaseOptions& options);
@@ -33,8 +33,8 @@ class ViewFollower {
   // Fails while a majority of the coordinators refuses this client, or belongs to another instance
   // than the view. Once there is a view, no other refusal of a connection reaches the application.
   // The follower never changes its instance, because the client's ids and versions cannot.
-  // Also fails with history_diverged while the only controller that it finds runs an incarnation
-  // that does not descend from its own.
+  // Also fails with history_diverged while the only controller that it finds runs another
+  // history than its own.
   Status check_cluster() const;
 
   Suspension wait_for_change(Duration timeout) { return view_changed_.wait(timeout); }
@@ -59,7 +59,7 @@ class ViewFollower {
   void open_stream_to_former_proxy();
   void open_stream_to_stored_coordinator();
   Task<> read_views(Address node);
-  Status check_lineage(const ClientView& view) const;
+  Task<Status> check_history(ClientView view);
   bool should_adopt(const ClientView& view) const;
   void adopt_view(ClientView view);
 
@@ -74,7 +74,7 @@ class ViewFollower {
   // The coordinators to which that query was forwarded. They may be those of another history.
   std::vector<Address> forwarded_coordinators_;
   std::optional<Address> controller_;
-  Status lineage_status_;  // Of the last view from `controller_`, until any view is confirmed.
+  Status history_status_;  // Of the last view from `controller_`, until any view is confirmed.
   bool is_view_suspected_ = false;
   // Whether the latest check began because of a failure or a stall.
   bool is_checking_suspicion_ = false;

@@ -97,7 +97,7 @@ void replace_membership(RegisterValue& value, const VoterSet& coordinators, uint
   while (superseded.size() > kMaxSupersededCoordinatorCount) superseded.erase(superseded.begin());
   value.membership.number = epoch * kMembershipsPerEpoch;
   value.membership.coordinators = coordinators;
-  value.state.coordinators = coordinators;
+  value.state.replace_coordinators(coordinators);
 }
 
 void begin_incarnation(rpc::Transport& transport, ClusterState& state) {
@@ -158,7 +158,7 @@ Task<Status> change_coordinators(rpc::Transport& transport, std::vector<Address>
   if (!state.is_ok() || !extends_published_values(state->history, *nodes)) {
     co_return co_await begin_epoch(transport, *nodes, coordinators);
   }
-  state->coordinators = std::move(coordinators);
+  state->replace_coordinators(std::move(coordinators));
   begin_incarnation(transport, *state);
   co_return co_await client.write(*std::move(state));
 }

@@ -104,7 +104,7 @@ Result<RegisterValue> choose_forced_value(const std::vector<NodeKnowledge>& node
   }
   RegisterValue value = *values.front();
   value.state = (*current)->state;
-  value.state.coordinators = values.front()->state.coordinators;
+  value.state.replace_coordinators(values.front()->state.coordinators);
   return value;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/call_set.h"
 #include "cluster/register/register_quorum.h"
 
 namespace cirrus {
@@ -9,6 +10,8 @@ namespace {
 
 constexpr Duration kMinWaitDuration = 5s;
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kQueryTimeout = 30s;
+constexpr Duration kStragglerTimeout = 2s;
 
 bool has_caught_up_majority(const RegisterSurvey& survey) {
   if (!survey.newest_state.value.has_value()) return false;
@@ -47,12 +50,12 @@ std::optional<CoordinatorReplacement> plan_replacement(
 
 }  // namespace
 
-Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(rpc::Transport& transport,
-                                                                   ClusterFile cluster_file) {
+Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(
+    rpc::Transport& transport, std::vector<Address> coordinators) {
   const Instant deadline = transport.get_runtime().get_time() + kMinWaitDuration;
   while (true) {
     const RegisterSurvey listed =
-        co_await survey_register(transport, cluster_file.coordinators, SurveyExtent::majority);
+        co_await survey_register(transport, coordinators, SurveyExtent::majority);
     if (has_caught_up_majority(listed)) co_return std::nullopt;
     if (transport.get_runtime().get_time() < deadline) {
       co_await sleep_for(kPollInterval);
@@ -64,6 +67,21 @@ Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(rpc::Transpor
         transport, get_addresses(value->membership.coordinators), SurveyExtent::all);
     co_return plan_replacement(voters.newest_state.value.value_or(*value), voters.replies);
   }
+}
+
+Task<std::optional<CoordinatorReplacement>> query_lost_coordinators(
+    rpc::Transport& transport, std::vector<Address> coordinators) {
+  CallSet<Address, FindLostCoordinatorsReply> calls(transport.get_runtime(), kQueryTimeout);
+  const FindLostCoordinatorsRequest request{coordinators};
+  for (const Address& node : coordinators) {
+    calls.add(node, transport.call({node, kCoordinatorService}, request));
+  }
+  while (const auto completion = co_await calls.read_next()) {
+    if (!completion->result.is_ok()) continue;
+    if (completion->result->replacement.has_value()) co_return completion->result->replacement;
+    calls.shorten_timeout(kStragglerTimeout);
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace cirrus

@@ -7,7 +7,6 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/cluster_file.h"
 #include "rpc/transport.h"
 
 namespace cirrus {
@@ -15,10 +14,30 @@ namespace cirrus {
 struct CoordinatorReplacement {
   Address lost_coordinator;           // One of them.
   std::vector<Address> coordinators;  // The running nodes at the coordinators' addresses.
+  CIRRUS_FIELDS((1, lost_coordinator), (2, coordinators));
 };
 
-// Returns nothing unless such a wait lasts for several seconds.
-Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(rpc::Transport& transport,
-                                                                   ClusterFile cluster_file);
+struct FindLostCoordinatorsReply {
+  std::optional<CoordinatorReplacement> replacement;
+  CIRRUS_FIELDS((1, replacement));
+};
+
+// To kCoordinatorService of any node, because an administrator may not read the register.
+struct FindLostCoordinatorsRequest {
+  static constexpr rpc::MessageSpec kSpec{"coordinator.find_lost_coordinators",
+                                          rpc::Access::administrator};
+  using Reply = FindLostCoordinatorsReply;
+
+  std::vector<Address> coordinators;
+  CIRRUS_FIELDS((1, coordinators));
+};
+
+// Returns nothing unless such a wait lasts for several seconds. Requires: a node's credential.
+Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(
+    rpc::Transport& transport, std::vector<Address> coordinators);
+
+// Runs find_lost_coordinators() on each of `coordinators`, and returns the first replacement.
+Task<std::optional<CoordinatorReplacement>> query_lost_coordinators(
+    rpc::Transport& transport, std::vector<Address> coordinators);
 
 }  // namespace cirrus

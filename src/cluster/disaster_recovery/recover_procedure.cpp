@@ -92,7 +92,7 @@ class RecoverProcedure {
 
   Task<Status> replace_lost_coordinators() {
     const std::optional<CoordinatorReplacement> replacement =
-        co_await find_lost_coordinators(transport_, discovery_.get_cluster_file());
+        co_await query_lost_coordinators(transport_, discovery_.get_cluster_file().coordinators);
     if (!replacement.has_value()) co_return Status();
     write_output_(
         fmt::format("The restarted coordinators cannot vote without the disk of {}. The first step "
@@ -101,11 +101,12 @@ class RecoverProcedure {
     if (!options_.is_data_loss_accepted) co_return make_missing_flag_error();
     const ForceCoordinatorsRequest request{discovery_.get_cluster_file().coordinators,
                                            replacement->coordinators};
-    const Result<rpc::Empty> reply =
+    const Result<ClusterIncarnation> reply =
         co_await transport_.call({replacement->coordinators.front(), kCoordinatorService}, request);
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     CIRRUS_PROBE("recover replaces a lost coordinator");
     discovery_.update_coordinators(replacement->coordinators);
+    discovery_.update_incarnation(*reply);
     outcome_.new_cluster_file = discovery_.get_cluster_file();
     write_output_(
         fmt::format("The cluster file is now: {}\n", discovery_.get_cluster_file().to_string()));

@@ -287,7 +287,7 @@ void GenerationSupervisor::update_coordinators(ClusterState& state) {
     coordinator_plan_time_ = registry.get_clock();
   }
   if (can_resize_coordinators(state, registry, coordinators, coordinator_plan_time_)) {
-    state.coordinators = std::move(coordinators);
+    state.replace_coordinators(std::move(coordinators));
   }
 }
 

@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "cluster/disaster_recovery/lost_coordinators.h"
 #include "cluster/register/register_client.h"
+#include "cluster/register/register_quorum.h"
 #include "protocol/revocation_messages.h"
 #include "roles/coordinator/election_server.h"
 #include "roles/coordinator/register_server.h"
@@ -30,6 +32,7 @@ class CoordinatorRole final : public Coordinator {
     election_.add_handlers(service_);
     service_.add_handler(this, &CoordinatorRole::handle_create_cluster);
     service_.add_handler(this, &CoordinatorRole::handle_force_coordinators);
+    service_.add_handler(this, &CoordinatorRole::handle_find_lost_coordinators);
     update_membership();
     tasks_.spawn(follow_register());
     tasks_.spawn(catch_up());
@@ -82,8 +85,15 @@ class CoordinatorRole final : public Coordinator {
     co_return rpc::Empty{};
   }
 
+  Task<Result<FindLostCoordinatorsReply>> handle_find_lost_coordinators(
+      FindLostCoordinatorsRequest request) {
+    FindLostCoordinatorsReply reply;
+    reply.replacement = co_await find_lost_coordinators(context_.transport, request.coordinators);
+    co_return reply;
+  }
+
   Task<> handle_force_coordinators(ForceCoordinatorsRequest request,
-                                   rpc::Responder<rpc::Empty> responder) {
+                                   rpc::Responder<ClusterIncarnation> responder) {
     // The node acts with its own credential, so no peer that it changes may refuse the caller's.
     // The exchange fails only without TLS, and closes the connection of a revoked caller.
     ExchangeRevocationsRequest exchange{request.old_coordinators};
@@ -96,7 +106,11 @@ class CoordinatorRole final : public Coordinator {
                          request.new_coordinators.size());
     const Status status = co_await force_coordinators(context_.transport, request.old_coordinators,
                                                       request.new_coordinators);
-    status.is_ok() ? responder.reply({}) : responder.fail(status.get_error());
+    if (!status.is_ok()) co_return responder.fail(status.get_error());
+    const RegisterSurvey survey =
+        co_await survey_register(context_.transport, request.new_coordinators, SurveyExtent::all);
+    const ClusterState state = survey.newest_state.value.value_or(RegisterValue{}).state;
+    responder.reply({state.instance_id, state.history.lineage.get_id(), /*is_pending=*/true});
   }
 
   // Nodes bind themselves to the instance that a majority publishes, so no crash may undo it.

@@ -4,6 +4,7 @@
 #include "node/restore_mark.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
+#include "unit/controller/restore_plan.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -38,7 +39,7 @@ class AnnouncedRestore : public ClusterFixture {
     ASSERT_TRUE(cluster->set_value("key", "forced").is_ok());
   }
 
-  void restore_snapshots(const ProcessList& unmarked_nodes = {}) {
+  void start_restored_nodes(const ProcessList& unmarked_nodes = {}) {
     for (Process* node : cluster->get_nodes()) node->crash();
     for (size_t index = 0; index < restored_nodes.size(); ++index) {
       Process& node = *restored_nodes[index];
@@ -49,6 +50,11 @@ class AnnouncedRestore : public ClusterFixture {
       node.restart();
     }
     get_world().run_for(15s);
+  }
+
+  void restore_snapshots() {
+    ASSERT_NO_FATAL_FAILURE(start_restored_nodes());
+    ASSERT_TRUE(accept_restore_plan(*cluster, restored_nodes).is_ok());
   }
 
   // The client writes its changes to `file`, which must outlive it.
@@ -97,11 +103,15 @@ class AnnouncedRestore : public ClusterFixture {
   std::deque<ClusterFile> files;
 };
 
-TEST_F(AnnouncedRestore, AllMarkedDisksServeTheSnapshotUnattended) {
-  ASSERT_NO_FATAL_FAILURE(restore_snapshots());
+TEST_F(AnnouncedRestore, MarkedDisksServeTheSnapshotOnceAPlanIsAccepted) {
+  ASSERT_NO_FATAL_FAILURE(start_restored_nodes());
+  get_world().run_for(10min);
+  EXPECT_FALSE(fetch_status().is_available);
+  EXPECT_TRUE(has_problem("start every restored node, and then run `cirruskv recover`"));
+  ASSERT_TRUE(accept_restore_plan(*cluster, restored_nodes).is_ok());
   EXPECT_EQ(read_with_new_client(make_cluster_file(restored_nodes)), "before");
   const Lineage lineage = cluster->inspect().view->state.history.lineage;
-  EXPECT_EQ(lineage.get_id(), kRestoreId);
+  EXPECT_EQ(lineage.get_restore_id(), kRestoreId);
   EXPECT_FALSE(lineage.is_pending());
 }
 
@@ -145,12 +155,14 @@ TEST_F(AnnouncedRestore, MarkOnOneDiskDoesNotStopTheCluster) {
 
 TEST_F(AnnouncedRestore, UnmarkedDiskIsExcludedUntilItIsMarked) {
   Process& node = *restored_nodes[2];
-  ASSERT_NO_FATAL_FAILURE(restore_snapshots({&node}));
+  ASSERT_NO_FATAL_FAILURE(start_restored_nodes({&node}));
   EXPECT_FALSE(fetch_status().is_available);
   EXPECT_TRUE(has_problem_at(restored_nodes, node, "cirruskv mark-restored --id abc"));
   node.crash();
   ASSERT_TRUE(cluster->mark_restored(node, kRestoreId).is_ok());
   node.restart();
+  get_world().run_for(5s);
+  ASSERT_TRUE(accept_restore_plan(*cluster, restored_nodes).is_ok());
   EXPECT_EQ(read_with_new_client(make_cluster_file(restored_nodes)), "before");
 }
 
@@ -183,7 +195,8 @@ TEST_F(AnnouncedRestore, ClientThatHasSeenBeyondTheForkFailsUntilItIsOpenedAgain
   EXPECT_TRUE(read_key(database).has_error(ErrorCode::history_diverged));
   EXPECT_TRUE(read_key(idle_database).is_ok());
   EXPECT_EQ(read_with_new_client(file), "before");
-  EXPECT_EQ(file.incarnation.incarnation_id, kRestoreId);
+  EXPECT_EQ(file.incarnation.incarnation_id,
+            cluster->inspect().view->state.history.lineage.get_id());
 }
 
 // Only the restored coordinator of the cluster file answers.
@@ -199,6 +212,8 @@ TEST_F(AnnouncedRestore, ClientOfAnUnrelatedIncarnationDoesNotUseTheRestoredOne)
   EXPECT_TRUE(read_key(idle_database).has_error(ErrorCode::history_diverged));
   EXPECT_TRUE(read_key(open_database(file)).has_error(ErrorCode::history_diverged));
   EXPECT_EQ(file, later_file);
+  file.coordinators = make_cluster_file(restored_nodes).coordinators;
+  EXPECT_TRUE(read_key(open_database(file)).has_error(ErrorCode::history_diverged));
   file.incarnation = {};
   EXPECT_EQ(read_with_new_client(file), "before");
 }

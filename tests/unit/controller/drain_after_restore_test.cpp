@@ -5,6 +5,7 @@
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/controller/registry_fixture.h"
+#include "unit/controller/restore_plan.h"
 #include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
@@ -285,6 +286,8 @@ TEST_F(DrainAfterRestore, DeadNodeThatJoinedAfterTheSnapshotsPreventsTheApproval
   get_world().run_for(60s);
   ASSERT_TRUE(has_role(late_node, RoleKind::storage));
   restore_snapshots(/*restore_id=*/1);
+  get_world().run_for(10s);
+  ASSERT_TRUE(accept_restore_plan(*cluster, get_other_nodes({&late_node})).is_ok());
   get_world().run_for(30s);
   const auto restored_value = cluster->get_value("key");
   ASSERT_TRUE(restored_value.is_ok());

@@ -4,6 +4,7 @@
 #include "runtime/disk_space.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
+#include "unit/controller/restore_plan.h"
 #include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
@@ -110,8 +111,9 @@ class PartialRestore : public ClusterFixture {
     for (const Process* node : nodes) addresses.push_back(node->get_address());
     auto call = cluster->get_transport().call({addresses.front(), kCoordinatorService},
                                               ForceCoordinatorsRequest{addresses, addresses});
-    const auto reply = cluster->run(make_task<Result<rpc::Empty>>(std::move(call)));
+    const auto reply = cluster->run(make_task<Result<ClusterIncarnation>>(std::move(call)));
     ASSERT_TRUE(reply.is_ok()) << reply.get_error().message;
+    ASSERT_TRUE(accept_restore_plan(*cluster, nodes).is_ok());
     get_world().run_for(30s);
     static_cast<void>(cluster->inspect());  // Updates get_cluster_file().
     cluster->reopen_database();

@@ -1,6 +1,7 @@
 // Nodes of a history that an operator has superseded return beside the current incarnation.
 
 #include "protocol/link_messages.h"
+#include "unit/controller/restore_plan.h"
 #include "unit/controller/single_history_fixture.h"
 #include "unit/quarantined_files.h"
 
@@ -32,6 +33,7 @@ class SupersededHistory : public SingleHistory {
     static_cast<void>(cluster->inspect());  // Updates get_cluster_file().
     for (const Process* node : cluster->get_nodes()) cluster->update_cluster_file(*node);
     restore_snapshots(kRestoreId);
+    ASSERT_TRUE(accept_restore_plan(*cluster, coordinators).is_ok());
     static_cast<void>(cluster->inspect());
     cluster->reopen_database();
     run_transactions(1s);
@@ -45,7 +47,8 @@ class SupersededHistory : public SingleHistory {
     }
     for (const Process* node : late_nodes) EXPECT_TRUE(cluster->is_fenced(*node));
     for (const Process* node : get_other_nodes(late_nodes)) {
-      EXPECT_EQ(get_incarnation_id(*node), kRestoreId) << node->get_name();
+      const Lineage lineage = describe_node(*node).report.history_position.lineage;
+      EXPECT_EQ(lineage.get_restore_id(), kRestoreId) << node->get_name();
     }
   }
 
@@ -116,6 +119,17 @@ TEST_F(SupersededHistory, RestoredWorkersDoNotJoinTheLaterMajority) {
   get_world().run_for(90s);
   restore_and_commit();
   get_world().run_for(20s);
+  // The accepted plan has quarantined the logs of the snapshots.
+  const auto list_quarantined_files = [this] {
+    std::set<std::string> paths;
+    for (Process* node : cluster->get_nodes()) {
+      for (const std::string& path : node->get_device().image.list_files()) {
+        if (path.starts_with(kQuarantinePrefix)) paths.insert(node->get_name() + "/" + path);
+      }
+    }
+    return paths;
+  };
+  const std::set<std::string> quarantined_files = list_quarantined_files();
 
   for (Process* node : cluster->get_nodes()) node->crash();
   for (Process* node : late_nodes) node->restart();
@@ -132,7 +146,7 @@ TEST_F(SupersededHistory, RestoredWorkersDoNotJoinTheLaterMajority) {
   get_world().run_for(120s);
   EXPECT_FALSE(fetch_status_at(late_nodes).is_available);
   check_restarts_beside_late_nodes();
-  for (Process* node : cluster->get_nodes()) EXPECT_FALSE(has_quarantined_file(*node));
+  EXPECT_EQ(list_quarantined_files(), quarantined_files);
 }
 
 TEST_F(SupersededHistory, IsolatedMajorityIsDurablyFencedOnceItMeetsTheForcedCoordinators) {
@@ -157,7 +171,7 @@ TEST_F(SupersededHistory, IsolatedMajorityIsDurablyFencedOnceItMeetsTheForcedCoo
   auto call = cluster->get_transport().call(
       {new_nodes[0]->get_address(), kCoordinatorService},
       ForceCoordinatorsRequest{list_addresses(coordinators), list_addresses(new_nodes)});
-  ASSERT_TRUE(cluster->run(make_task<Result<rpc::Empty>>(std::move(call))).is_ok());
+  ASSERT_TRUE(cluster->run(make_task<Result<ClusterIncarnation>>(std::move(call))).is_ok());
   get_world().run_for(10s);
   ASSERT_NE(get_incarnation_id(*new_nodes[0]), get_incarnation_id(*old_nodes[0]));
 

@@ -9,6 +9,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <fstream>
 
+#include "cluster/disaster_recovery/lost_coordinators.h"
 #include "node/node_identity.h"
 #include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
@@ -132,24 +133,24 @@ Samples make_samples() {
       AwaitAppliedRequest, RegisterNodeRequest, HeartbeatMessage, ListNodesRequest,
       CheckStopRequest, WatchClientViewRequest, ControllerStatusRequest, ListShardsRequest,
       ConfigureRequest, AcceptRecoveryPlanRequest, ListKnownGenerationsRequest, ReadRegisterRequest,
-      VoteRequest, ConfirmBootRequest, CreateClusterRequest, ForceCoordinatorsRequest,
-      GetElectionRequest, WatchElectionRequest, ListWatchersRequest, CampaignMessage,
-      ExtendLeaseMessage, IdentifyRequest, IdentifyPeerRequest, ReadPublishedValueRequest,
-      PingRequest, PingPeersRequest, ProgressRequest, AppendMessage, AwaitDurableRequest,
-      ConfirmOpenRequest, PersistEarlyMessage, FenceRequest, RecruitLogRequest, TrimMessage,
-      SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest, LocateRequest,
-      FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest, DescribeLoadRequest,
-      ResolveRequest, AwaitRetryRequest, ResolverLoadRequest, DescribeCopyRequest,
-      OpenProxySessionRequest, SubmitBatchMessage, DurableVersionMessage, ProposeDeltaRequest,
-      CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest, ConfirmCopyRequest,
-      storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest, GetValueRequest,
-      GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
-      ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest,
-      TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest, FetchPageRequest,
-      storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
-      RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
-      LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
-      ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
+      VoteRequest, ConfirmBootRequest, CreateClusterRequest, FindLostCoordinatorsRequest,
+      ForceCoordinatorsRequest, GetElectionRequest, WatchElectionRequest, ListWatchersRequest,
+      CampaignMessage, ExtendLeaseMessage, IdentifyRequest, IdentifyPeerRequest,
+      ReadPublishedValueRequest, PingRequest, PingPeersRequest, ProgressRequest, AppendMessage,
+      AwaitDurableRequest, ConfirmOpenRequest, PersistEarlyMessage, FenceRequest, RecruitLogRequest,
+      TrimMessage, SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
+      LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
+      DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
+      DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage, DurableVersionMessage,
+      ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
+      ConfirmCopyRequest, storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest,
+      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
+      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
+      FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
+      FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
+      rpc::ReserveMemoryRequest, RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest,
+      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
+      PlanProgressRequest, ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   return samples;
 }

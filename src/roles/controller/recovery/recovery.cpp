@@ -267,12 +267,20 @@ Version Recovery::get_known_committed_version(bool is_forced) const {
 
 Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration elapsed) {
   const bool is_loss_accepted = is_forced() || is_force_requested();
+  // No state names every restored disk, so only an operator knows that all their nodes run.
+  const Lineage& lineage = context_.store.get_state().history.lineage;
+  if (lineage.has_pending_restore() && !is_loss_accepted) {
+    return make_error(ErrorCode::unavailable,
+                      "an operator to accept the plan of restore {:x}; start every restored node, "
+                      "and then run `cirruskv recover`",
+                      lineage.get_restore_id());
+  }
   RecoveryConditions conditions{
       .known_committed_version = get_known_committed_version(is_loss_accepted),
       .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
       .may_use_minority = is_loss_accepted,
       .applied_versions = find_applied_versions(context_),
-      .is_incarnation_pending = context_.store.get_state().history.lineage.is_pending()};
+      .is_incarnation_pending = lineage.is_pending()};
   if (is_force_requested()) {
     conditions.may_omit_groups = find_acceptance()->second.request.may_omit_log_groups;
   } else {

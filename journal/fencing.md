@@ -1,0 +1,35 @@
+# Fencing disks, nodes and clients
+
+Nodes and clients inferred a restore from majorities and a 600 ms timeout. A client could not tell an outage of its history from that history's end.
+
+## Nodes
+
+| Decision | Alternative, and why it lost |
+|---|---|
+| Hellos carry only the id of the last restore, and nodes with different ids refuse each other's requests. | The whole position: it changes on open connections, and a parent must reach its child after a forced command. |
+| An unmarked node never moves across a restore. | Moving if it has seen nothing beyond the fork: a running node can pass the fork after the check. |
+| Only a completed restore fences. | Fencing on any mark: one mistaken mark would stop a live cluster. |
+| A fenced node stays up and reports to the coordinators. | Exiting: `status` could not list it. |
+| A marked restore always waits for an accepted plan. | An unattended recovery once all logs and members have registered: the newest snapshot may be on a spare that no older state names, and that is still opening its disk. |
+
+## Clients
+
+The first version had only the `.incarnation` file. That protects no client without the file, and none against an unmarked restore within one
+incarnation, so it was weaker than 0.3.0. The evidence that such a client does have is its cluster file: it names coordinators that the restored history never had.
+
+| Decision | Alternative, and why it lost |
+|---|---|
+| A history must account for a majority of the file's addresses. | The check of 0.3.0, which needed that majority to object within 600 ms, so an outage passed it. All addresses: one dead address in a written file would block a client. |
+| The register lists 64 former coordinators. | Asking the addresses only: an outdated file of an ordinary cluster would stop working. It still does if its majority was replaced before the upgrade. |
+| The check starts with the first recovery that skips versions. | Always: a file with mostly wrong addresses would fail although no restore is possible. |
+| A client waits if the check fails, unless it knows that an operator has begun the other history. | `history_diverged`: the addresses may be aliases that are briefly unreachable, and a client of a paused history did not resume with it. |
+| The check also applies to descendants of the client's incarnation. | Exempting them: a copied cluster file can be newer than the `.incarnation` file beside it. |
+| The client's file holds no version. | With one, opening the database again would no longer accept a loss. |
+
+`SeenVersions` stays, because it also detects an unannounced restore.
+
+The first process test of `force-coordinators` with the file failed: a client that started at once got the parent's view, and `history_diverged`. The command now
+writes the incarnation as pending.
+
+`ClientOfWaitingHistory.*` runs with and without a forced change and a mark. Two former tests expected opposite results for an outage of the later history,
+one as the remedy and one as a known issue. The client now waits in that outage, and the remedy is to wipe the later nodes or to replace the cluster file.

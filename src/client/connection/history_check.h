@@ -1,0 +1,23 @@
+#pragma once
+
+// Whether a view belongs to the history of a client's cluster file. A restored node can run another
+// history at an address of that file.
+
+#include "protocol/cluster_file.h"
+#include "protocol/view_messages.h"
+#include "rpc/transport.h"
+
+namespace cirrus::client {
+
+// Fails unless `view` has the incarnation of `cluster_file` or a descendant: with unavailable if
+// that incarnation is pending, and with history_diverged otherwise.
+Status check_lineage(const ClientView& view, const ClusterFile& cluster_file);
+
+// Covers a file without an incarnation, and a fork within one. Returns whether a majority of the
+// file's addresses are or were coordinators in the history of `view`, or answer as its nodes.
+// Otherwise they may be the majority of a later history, so silence never counts. Also true if that
+// history cannot be a restore.
+Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView& view,
+                                     const ClusterFile& cluster_file);
+
+}  // namespace cirrus::client

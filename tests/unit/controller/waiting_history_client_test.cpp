@@ -1,0 +1,177 @@
+// A client of a later history reaches a coordinator that has been restored from a snapshot.
+
+#include "unit/controller/restore_plan.h"
+#include "unit/controller/single_history_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+struct ForkOptions {
+  bool is_change_forced = false;  // Whether the later history has its own incarnation.
+  bool is_restore_marked = false;
+};
+
+// The restored history serves, and the later one is paused. `coordinators[0]` is a coordinator of
+// both. `cluster_file` is that of the later history, and has no incarnation.
+class ClientOfWaitingHistory : public SingleHistory,
+                               public testing::WithParamInterface<ForkOptions> {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {NodeCapabilities()}), .coordinator_count = 3});
+    coordinators = cluster->get_nodes();
+    get_world().run_for(10s);
+    take_snapshots(coordinators);
+    ASSERT_NO_FATAL_FAILURE(replace_two_coordinators());
+    cluster_file = cluster->get_cluster_file();
+    cluster_file.coordinators = cluster->inspect().view->state.get_coordinator_addresses();
+    ASSERT_EQ(cluster_file.coordinators.size(), 5U);
+    ASSERT_TRUE(has_role(*coordinators[0], RoleKind::coordinator));
+    running_database = &open_database();
+    ASSERT_TRUE(cluster->run(running_database->wait_until_connected()).is_ok());
+
+    for (Process* node : later_nodes) node->pause();
+    restore_snapshots(GetParam().is_restore_marked ? std::optional(1) : std::nullopt);
+    if (GetParam().is_restore_marked) {
+      ASSERT_TRUE(accept_restore_plan(*cluster, coordinators).is_ok());
+    }
+    get_world().run_for(30s);
+    ASSERT_TRUE(fetch_status_at(coordinators).is_available);
+    file_change_count = 0;
+  }
+
+  void replace_two_coordinators() {
+    const std::vector<NodeId> ids = {get_node_id(*coordinators[1]), get_node_id(*coordinators[2])};
+    if (GetParam().is_change_forced) {
+      coordinators[1]->crash();
+      coordinators[2]->crash();
+      ASSERT_TRUE(force_change({coordinators[0]}).is_ok());
+    }
+    while (later_nodes.size() < 4) {
+      later_nodes.push_back(cluster->add_machine({NodeCapabilities()}).nodes[0]);
+    }
+    get_world().run_for(30s);
+    if (!GetParam().is_change_forced) ASSERT_TRUE(configure({.nodes_to_drain = ids}).is_ok());
+    get_world().run_for(60s);
+  }
+
+  Database& open_database() {
+    DatabaseOptions options;
+    options.on_cluster_file_change = [this](const ClusterFile&) { ++file_change_count; };
+    Process& client = cluster->get_client();
+    return client.emplace<Database>(client.get_runtime(), cluster_file, std::move(options));
+  }
+
+  bool try_commit(Database& database) {
+    const auto write_key = [](Transaction& transaction) -> Task<Status> {
+      transaction.set("key", "value");
+      co_return Status();
+    };
+    const std::optional<Status> status = get_world().try_run(
+        cluster->get_client(), run_transaction(database, database.get_default_tenant(), write_key),
+        20s);
+    return status.has_value() && status->is_ok();
+  }
+
+  void resume_later_nodes() {
+    for (Process* node : later_nodes) node->resume();
+  }
+
+  void expect_wait(Database& database) {
+    EXPECT_FALSE(try_commit(database));
+    EXPECT_EQ(file_change_count, 0);
+  }
+
+  // Only a history that no operator has superseded can continue.
+  void expect_wait_until_remedy(Database& database) {
+    expect_wait(database);
+    if (GetParam().is_restore_marked) return;
+    for (Process* node : coordinators) node->crash();
+    resume_later_nodes();
+    EXPECT_TRUE(try_commit(database));
+  }
+
+  ProcessList later_nodes;
+  ClusterFile cluster_file;
+  Database* running_database = nullptr;
+  int file_change_count = 0;
+};
+
+TEST_P(ClientOfWaitingHistory, ClientWithThreeOfFiveAddressesIgnoresTheRestoredCoordinator) {
+  cluster_file.coordinators = list_addresses({later_nodes[0], later_nodes[1], coordinators[0]});
+  expect_wait_until_remedy(open_database());
+}
+
+TEST_P(ClientOfWaitingHistory, RunningClientIgnoresTheRestoredCoordinator) {
+  expect_wait_until_remedy(*running_database);
+}
+
+TEST_P(ClientOfWaitingHistory, NewClientIgnoresTheRestoredCoordinator) {
+  expect_wait_until_remedy(open_database());
+}
+
+TEST_P(ClientOfWaitingHistory, NewClientIgnoresTheRestoredHistoryDuringAMajorityOutage) {
+  for (Process* node : later_nodes) node->crash();
+  Database& database = open_database();
+  expect_wait(database);
+  const Status status = cluster->run(database.wait_until_connected(5s));
+  ASSERT_TRUE(status.has_error(ErrorCode::unavailable));
+  EXPECT_NE(status.get_error().message.find("never had most addresses"), std::string::npos);
+}
+
+// The partition keeps the restored history from noticing the later one.
+TEST_P(ClientOfWaitingHistory, NewClientIgnoresTheRestoredHistoryWhileTheLaterOneHasNoView) {
+  get_network().partition(later_nodes, coordinators);
+  for (Process* node : later_nodes) {
+    node->crash();
+    get_network().partition({node}, get_other_nodes({node}));
+    node->restart();
+  }
+  get_world().run_for(10s);
+  file_change_count = 0;
+  expect_wait(open_database());
+  EXPECT_TRUE(fetch_status_at(coordinators).is_available);
+}
+
+TEST_P(ClientOfWaitingHistory, NewClientFindsTheRestoredHistoryOnceTheLaterNodesAreWiped) {
+  Database& database = open_database();
+  expect_wait(database);
+  for (Process* node : later_nodes) {
+    node->crash();
+    node->wipe_disk();
+    node->restart();
+  }
+  EXPECT_TRUE(try_commit(database));
+  EXPECT_TRUE(try_commit(open_database()));
+}
+
+TEST_P(ClientOfWaitingHistory, ClientWithTheRestoredClusterFileCommits) {
+  cluster_file.coordinators = list_addresses(coordinators);
+  EXPECT_TRUE(try_commit(open_database()));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachFork, ClientOfWaitingHistory,
+                         testing::Values(ForkOptions{false, false}, ForkOptions{true, false},
+                                         ForkOptions{false, true}, ForkOptions{true, true}),
+                         [](const testing::TestParamInfo<ForkOptions>& info) {
+                           return fmt::format("{}Change{}Restore",
+                                              info.param.is_change_forced ? "Forced" : "Ordinary",
+                                              info.param.is_restore_marked ? "Marked" : "Unmarked");
+                         });
+
+// A restart of all nodes is indistinguishable from a restore.
+TEST_F(SingleHistory, OutdatedClusterFileWorksAfterARestartOfAllNodes) {
+  const ClusterFile outdated_file = cluster->get_cluster_file();
+  ASSERT_TRUE(force_change({coordinators[0], get_nodes_at(3)[1], get_nodes_at(3)[2]}).is_ok());
+  get_world().run_for(10s);
+  for (Process* node : cluster->get_nodes()) node->crash();
+  for (Process* node : get_other_nodes({coordinators[1], coordinators[2]})) node->restart();
+  ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+  ASSERT_NE(cluster->inspect().view->state.history.branch_version, 0);
+  Process& client = cluster->get_client();
+  auto& database = client.emplace<Database>(client.get_runtime(), outdated_file, DatabaseOptions());
+  EXPECT_TRUE(cluster->run(database.wait_until_connected(5s)).is_ok());
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
