@@ -40,6 +40,7 @@ struct TeamLoad {
   bool is_short_of_space = false;  // It is full, must restrict a tenant, or is within its margin.
   bool can_receive = false;
   bool has_suspect = false;
+  bool is_rebuilding = false;
 };
 
 class MovePlanner {
@@ -101,6 +102,7 @@ class MovePlanner {
     using enum MemberState;
     TeamLoad result{.id = team.id, .is_full = team.is_full, .is_short_of_space = team.is_full};
     result.live_count = census.count_members(team, {serving, copying, leaving});
+    result.is_rebuilding = census.count_members(team, {copying}) > 0;
     result.copies = census.count_copies(team);
     result.can_receive =
         !is_incomplete && can_receive_shards(team, census) && census.are_all_survivors_alive(team);
@@ -325,6 +327,8 @@ class MovePlanner {
       if (!is_tiny || shard.is_moving() || neighbor.is_moving()) continue;
       const TeamLoad& source = teams_.at(shard.placement.owner);
       TeamLoad& destination = teams_.at(neighbor.placement.owner);
+      // The move would restart an evacuation that the rebuild has just cancelled.
+      if (source.is_rebuilding) continue;
       if (can_send(source) && can_move(source, destination, shard.stored_bytes)) {
         CIRRUS_PROBE("a tiny shard moves to its neighbor's team");
         start_move(shard, destination);
