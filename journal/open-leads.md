@@ -61,16 +61,15 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
 | | While a recovery waits for its last log, a restarted storage node gets no view and does not catch up. An obsolete copy may then also fill a disk that a log needs. |
 | | One corrupt read of `coordinator`, or of the only log's `manifest`, left a cluster of one replica unavailable for the 4 s of the test; a restart ended it (seen). |
-| | A commit proxy that lacks the view with a team's suspension might accept a write after `recover` has listed that team. |
 | | A log node that registers, gets a view of the old history and dies before a lossy recovery may never block its drain: `record_unseen_logs_and_coordinators` skips nodes with a record. |
 | | The quarantine of a former copy that is only outdated reaches the node's report one scan late. |
 | | If a log node drops its role across a restart of all nodes, `status` advises `recover` and omits that node's unopened files (seen once). |
-| | If no log serves the metadata, only space or another node ends a recovery's wait for a full log node. A log node that runs, cut off, through both a retirement and a restore deletes its log without a check. |
+| | If no log serves the metadata, only space or another node ends a recovery's wait for a full log node. |
 | | After staggered restores, `force-coordinators` refused a retired node (seen five times), whose machine `status` had asked for at least twice. Without it, one recovery stayed blocked. |
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
 | | A restore of two teams stranded copies at a gap that apparently held no commit (seen in 3 of 8). A controller that dies during a salvage blocks its own drain, with a printed remedy (seen). |
 | | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
-| | After `--without-logs`, `default` was once not found, probably because it was named `recovered-<id>`; its rows were not read back. A former member does not retry the logs if it joined another team, or left while no gap was recorded. |
+| | After `--without-logs`, `default` was once not found, probably because it was named `recovered-<id>`; its rows were not read back. A former member does not retry the logs if it joined another team. |
 | | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |

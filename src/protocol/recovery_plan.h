@@ -33,11 +33,14 @@ struct StoredRecoveryPlan {
   // The start version of the last forced recovery that was applied before the acceptance. No
   // transaction has committed between a later forced recovery and the acceptance.
   Version base_version = 0;
+  // The damaged copies that may replace themselves by their readable rows.
+  std::vector<uint64_t> scan_ids;
   // Whether an accepted loss covers key ranges. Otherwise only commits after the recovery version
   // are lost, and a client that has seen none of them continues.
   bool has_range_loss = false;
   CIRRUS_STORED_FIELDS((1, state), (2, id), (3, accepted_losses), (4, blocked_teams),
-                       (5, newest_version), (6, base_version), (15, has_range_loss));
+                       (5, newest_version), (6, base_version), (10, scan_ids),
+                       (15, has_range_loss));
 
   friend bool operator==(const StoredRecoveryPlan&, const StoredRecoveryPlan&) = default;
 };

@@ -51,10 +51,11 @@ struct CopyDescription {
   // Whether the `stranded` copy reads the logs from `point` on once a plan is accepted.
   bool is_replayable = false;
   bool is_durable = false;  // Whether the disk has the copy at `point`.
+  uint64_t scan_id = 0;     // Identifies a damaged copy and its readable ranges; otherwise 0.
   CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
                 (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed),
                 (10, unsalvaged_fork), (11, is_damaged), (12, is_scan_pending),
-                (13, lacks_conversion_space), (14, is_replayable), (15, is_durable));
+                (13, lacks_conversion_space), (14, is_replayable), (15, is_durable), (16, scan_id));
 };
 
 struct DescribeCopyRequest {
@@ -178,7 +179,10 @@ struct PlanSource {
   TeamId team = kNoTeam;
   uint32_t range_count = 0;
   RowVersion version;
-  CIRRUS_FIELDS((1, address), (2, team), (3, range_count), (4, version));
+  // Only for a damaged copy: see CopyDescription, and the teams that own its ranges.
+  uint64_t scan_id = 0;
+  std::vector<TeamId> owners;
+  CIRRUS_FIELDS((1, address), (2, team), (3, range_count), (4, version), (5, scan_id), (6, owners));
 };
 
 struct RecoveryPlan {

@@ -22,6 +22,7 @@ constinit SlabAllocator allocator;
 const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
     {"disaster", run_disaster_scenario},
+    {"lost-disks", run_lost_disks_scenario},
     {"recreation", run_recreation_scenario},
     {"calibration", run_calibration_scenario},
     {"calibration-slice", run_slice_calibration_scenario},

@@ -50,6 +50,16 @@ void drop_moved_ranges(const Metadata& metadata, Version version, CopyDescriptio
   }
 }
 
+std::vector<TeamId> list_owners(const Metadata& metadata, const CopyDescription& copy) {
+  std::set<TeamId> owners;
+  for (const HeldRange& held : copy.ranges) {
+    for (const auto shard :
+         metadata.get_shards().find_intersecting(held.range.begin, held.range.end))
+      owners.insert(shard.value.owner);
+  }
+  return {owners.begin(), owners.end()};
+}
+
 class RecoveryPlanner {
  public:
   explicit RecoveryPlanner(RecoveryInventory& inventory)
@@ -118,7 +128,8 @@ class RecoveryPlanner {
     }
     if (!gap.has_value()) {
       copy.state = following;
-      if (!is_following) replaying_teams_.insert(copy.team);
+      // A damaged copy replays its stream only after the acceptance of its loss.
+      if (!is_following && !copy.is_damaged) replaying_teams_.insert(copy.team);
       // Metadata of an older log group may lack moves that the stream has.
       const Timeline& timeline = state_.history.timelines.back();
       if (!is_following && !metadata_.is_reset() &&
@@ -195,9 +206,12 @@ class RecoveryPlanner {
       if (node == 0) continue;
       const SurveyedCopy& copy = copies_.at(node);
       const RowVersion version = sources.get_row_version(copy.description);
-      if (copy.description.state == following && sources.is_newest(version)) continue;
-      plan_sources.push_back(
-          {copy.holder.node.address, copy.description.team, range_count, version});
+      const bool is_damaged = copy.description.is_damaged;
+      if (copy.description.state == following && sources.is_newest(version) && !is_damaged)
+        continue;
+      plan_sources.push_back({copy.holder.node.address, copy.description.team, range_count, version,
+                              copy.description.scan_id});
+      if (is_damaged) plan_sources.back().owners = list_owners(metadata_, copy.description);
     }
     return plan_sources;
   }
@@ -247,7 +261,9 @@ class RecoveryPlanner {
   // copy that follows its stream has it.
   static PlanId compute_plan_id(const RecoveryPlan& plan, const SalvageSources& sources) {
     std::string text = fmt::format("plan {}", plan.are_logs_current ? 0 : plan.newest_version);
-    for (const PlanSource& source : plan.sources) text += serialize(source);
+    for (const PlanSource& source : plan.sources) {
+      text += source.scan_id != 0 ? fmt::format(" {}", source.scan_id) : serialize(source);
+    }
     for (const LossReport& loss : plan.losses) {
       text +=
           fmt::format(" {} {} +{} -{}", loss.id, static_cast<int>(loss.acceptance),
@@ -338,6 +354,13 @@ Result<StoredRecoveryPlan> accept_recovery_plan(const RecoveryPlan& plan,
     } else {
       stored.blocked_teams.push_back(loss.team);
     }
+  }
+  const auto is_blocked = [&](TeamId team) {
+    return std::ranges::count(stored.blocked_teams, team) > 0;
+  };
+  for (const PlanSource& source : plan.sources) {
+    if (source.scan_id != 0 && std::ranges::none_of(source.owners, is_blocked))
+      stored.scan_ids.push_back(source.scan_id);
   }
   return stored;
 }

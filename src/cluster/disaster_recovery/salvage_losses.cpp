@@ -8,9 +8,10 @@ namespace cirrus {
 namespace {
 
 bool is_unscanned_member(const SalvageSources& sources, NodeId node, TeamId team_id) {
-  if (!sources.get_survey().at(node).description.is_scan_pending) return false;
+  const CopyDescription& copy = sources.get_survey().at(node).description;
+  if (!copy.is_scan_pending) return false;
   const Team* team = sources.get_metadata().find_team_of_node(node);
-  return team_id == kNoTeam || (team != nullptr && team->id == team_id);
+  return team_id == kNoTeam || team_id == copy.team || (team != nullptr && team->id == team_id);
 }
 
 // Neither a split of a shard nor another copy of the same version changes the id. Nor does the last

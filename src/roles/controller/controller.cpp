@@ -12,6 +12,7 @@
 #include "roles/controller/node_sessions.h"
 #include "roles/controller/placement/coordinator_plan.h"
 #include "roles/controller/recovery/recovery_duration.h"
+#include "roles/controller/suspension_review.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
@@ -295,15 +296,33 @@ class Controller final : public ControllerRole {
     return store_.configure(std::move(request));
   }
 
+  Task<Status> wait_until_proxies_have_view() {
+    const std::shared_ptr<const ClusterView> view = publisher_.get_view();
+    const Instant deadline = context_.runtime.get_time() + context_.options.phase_timeout;
+    while (supervisor_.has_value()) {
+      const std::optional<Address> proxy = find_proxy_without_view(*view, registry_);
+      if (!proxy.has_value()) break;
+      if (context_.runtime.get_time() >= deadline) {
+        co_return make_error(ErrorCode::unavailable,
+                             "the commit proxy on {} lacks the current view; repeat the command",
+                             proxy->to_string());
+      }
+      co_await sleep_for(context_.options.maintenance_interval);
+    }
+    co_return Status();
+  }
+
   // Suspends each team before it lists its loss, so that the id accepts no later commit.
   Task<Result<RecoveryPlan>> handle_plan_recovery(PlanRecoveryRequest request) {
     const ClusterState& state = store_.get_state();
     if (state.generations.empty()) co_return make_missing_generation_error();
     for (bool is_repeated = false;; is_repeated = true) {
-      const bool has_generation_ended = !supervisor_.has_value();
       const TeamSuspension suspension = state.find_team_suspension() != nullptr
                                             ? *state.find_team_suspension()
                                             : TeamSuspension();
+      const Status delivery = co_await wait_until_proxies_have_view();
+      CIRRUS_CO_RETURN_IF_ERROR(delivery);
+      const bool has_generation_ended = !supervisor_.has_value();
       Result<RecoveryPlan> plan =
           co_await plan_recovery(context_, has_generation_ended, request.may_omit_log_groups);
       CIRRUS_CO_RETURN_IF_ERROR(plan);

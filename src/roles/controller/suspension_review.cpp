@@ -76,4 +76,13 @@ void suspend_teams(const std::set<TeamId>& teams, Version version, Random& rando
   }
 }
 
+std::optional<Address> find_proxy_without_view(const ClusterView& view,
+                                               const NodeRegistry& registry) {
+  for (const RoleInstance& proxy : view.transaction_roles.commit_proxies) {
+    const NodeRecord* record = registry.find_node(proxy.node.id);
+    if (record == nullptr || record->report.view_id < view.id) return proxy.node.address;
+  }
+  return std::nullopt;
+}
+
 }  // namespace cirrus::controller

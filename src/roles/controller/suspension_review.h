@@ -17,4 +17,9 @@ void review_team_suspension(const Metadata& metadata, Version position,
 void suspend_teams(const std::set<TeamId>& teams, Version version, Random& random,
                    ClusterState& state);
 
+// Returns a commit proxy of `view` whose node has yet to report that view, and so may still admit
+// the commits of a team that it suspends.
+std::optional<Address> find_proxy_without_view(const ClusterView& view,
+                                               const NodeRegistry& registry);
+
 }  // namespace cirrus::controller

@@ -77,7 +77,9 @@ class TeamPlanner {
       return census.count_sources(entry.second) == 0;
     };
     if (std::ranges::any_of(metadata.get_teams(), lacks_source)) {
-      std::erase_if(spares_, [](const NodeReport* spare) { return spare->storage->is_stranded; });
+      std::erase_if(spares_, [](const NodeReport* spare) {
+        return spare->storage->is_stranded || spare->storage->is_damaged;
+      });
     }
     random.shuffle(spares_);
     for (const auto& [id, team] : metadata.get_teams()) {

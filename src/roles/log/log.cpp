@@ -250,6 +250,7 @@ class DiskLogHost final : public LogHost {
                                             std::move(store), request.sequencer,
                                             request.generation.log_groups.size());
     generations_[id] = request.generation;
+    unconfirmed_logs_.insert(id);
     shrink_caches_before(id.generation);
     co_return Status();
   }
@@ -270,9 +271,9 @@ class DiskLogHost final : public LogHost {
     }
   }
 
-  // A retirement that precedes this process may also precede a restore of storage.
+  // A stopped or isolated node may learn of a retirement only after a restore of storage.
   Task<> confirm_retirements() {
-    while (!unconfirmed_logs_.empty()) {
+    while (true) {
       const std::shared_ptr<const ClusterView> view = context_.views.get();
       if (view == nullptr || std::ranges::none_of(unconfirmed_logs_, [&view](const LogId& id) {
             return is_retired(*view, id);
@@ -333,7 +334,11 @@ class DiskLogHost final : public LogHost {
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
     if (view == nullptr) return;
     cancel_recruitments_before(view->get_generation().id);
-    std::erase_if(unconfirmed_logs_, [&view](const LogId& id) { return is_listed(*view, id); });
+    // A listed log is readable now, so its later quarantine needs no confirmation.
+    std::erase_if(unconfirmed_logs_, [&](const LogId& id) {
+      return id.generation < view->get_generation().id && is_listed(*view, id) &&
+             logs_.at(id)->may_have_lost_commits(view->state.history);
+    });
     for (auto position = logs_.begin(); position != logs_.end();) {
       const LogId id = position->first;
       if (id.generation >= view->get_generation().id) break;
@@ -394,7 +399,7 @@ class DiskLogHost final : public LogHost {
   LogOptions options_;
   LogMap logs_;
   std::map<LogId, Generation> generations_;
-  // The reopened logs that no view has listed since, and that storage may still need.
+  // The logs whose retirement storage has not confirmed.
   std::set<LogId> unconfirmed_logs_;
   RetirementCheckState retirement_check_;
   std::vector<const PendingLog*> pending_logs_;

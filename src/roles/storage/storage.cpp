@@ -92,7 +92,8 @@ class StorageNode final : public StorageRole {
             .assigned_membership = find_assigned_membership(),
             .must_quarantine_copy = host_.must_quarantine_copy(),
             .is_stale_copy_in_history =
-                context_.views.get()->state.history.contains(copy.point, copy.team)};
+                context_.views.get()->state.history.contains(copy.point, copy.team),
+            .is_extraction_accepted = host_.is_extraction_accepted()};
   }
 
   Task<> start_action(ReplicaAction action) {
@@ -100,7 +101,7 @@ class StorageNode final : public StorageRole {
       case ReplicaAction::serve:
         return host_.serve_until_failure();
       case ReplicaAction::wait_for_metadata:
-        return race(metadata_gate_.wait_until_current(), wait_until_log_retry_is_due());
+        return race(metadata_gate_.wait_until_current(), wait_for_recovery_action());
       case ReplicaAction::scan_until_metadata_is_current:
         return repairer_.scan_unless_interrupted(metadata_gate_.wait_until_current(),
                                                  kMaxRebuildDelay);
@@ -115,6 +116,8 @@ class StorageNode final : public StorageRole {
       case ReplicaAction::scan_until_teammate_follows:
         return repairer_.scan_unless_interrupted(
             wait_for_following_teammate(context_, lifecycle_.get_membership().team), {});
+      case ReplicaAction::extract_readable_rows:
+        return repairer_.extract_readable_rows();
       case ReplicaAction::back_off:
         return run_timer(lifecycle_.get_rebuild_delay());
       case ReplicaAction::join_team:
@@ -177,10 +180,11 @@ class StorageNode final : public StorageRole {
     host_.end_rebuild();
   }
 
-  Task<> wait_until_log_retry_is_due() {
+  // The timeout covers freed disk space, which permits an extraction without a new view.
+  Task<> wait_for_recovery_action() {
     co_await context_.views.wait_for_generation(0);
-    while (!lifecycle_.is_log_retry_due(get_forced_version()))
-      co_await context_.views.wait_for_change();
+    while (!lifecycle_.is_log_retry_due(get_forced_version()) && !host_.is_extraction_accepted())
+      co_await context_.views.wait_for_change(kMaxRebuildDelay);
   }
 
   // A log that was unreachable when another reported the trim may still have the copy's position.
@@ -189,9 +193,7 @@ class StorageNode final : public StorageRole {
     const bool can_continue = co_await probe_logs(context_, copy.team, copy.point);
     if (!can_continue) co_return;
     CIRRUS_PROBE("a log continues a trimmed copy");
-    // As after a restart, a former member follows its stored membership until the metadata is
-    // current.
-    if (!lifecycle_.is_member()) lifecycle_.join_team(*store_.get_membership());
+    if (!lifecycle_.is_member()) lifecycle_.resume_membership(*store_.get_membership());
     co_await host_.open_stored_copy();
   }
 
@@ -209,7 +211,7 @@ class StorageNode final : public StorageRole {
   ReplicaHost host_{context_, options_, store_, lifecycle_};
   CopyDisposer disposer_{host_};
   CopyRepairer repairer_{host_};
-  ReplicaBuilder builder_{host_, options_, disposer_, repairer_};
+  ReplicaBuilder builder_{host_, options_, disposer_};
   TaskGroup tasks_;
 };
 

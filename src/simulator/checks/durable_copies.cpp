@@ -11,7 +11,24 @@ namespace {
 // One batch completes many moves, and opening an engine is slow.
 constexpr Duration kCacheDuration = 1s;
 
+Result<storage::StoredReplica> open_current_copy(FileSystem& file_system,
+                                                 const ClusterOptions& options) {
+  const Result<storage::Manifest> manifest = storage::read_manifest(file_system);
+  CIRRUS_RETURN_IF_ERROR(manifest);
+  const EngineOpener open_engine = options.engine == EngineKind::model
+                                       ? make_model_engine_opener(0)
+                                       : make_simulated_rocksdb_opener(0);
+  const Result<std::shared_ptr<Engine>> engine = open_engine(
+      file_system, storage::make_engine_options(*options.roles.storage, manifest->engine_id));
+  CIRRUS_RETURN_IF_ERROR(engine);
+  return storage::load_replica(*engine, manifest->membership.team);
+}
+
 }  // namespace
+
+ClonedCopy::ClonedCopy(Process& process, const ClusterOptions& options)
+    : device{.image = process.get_device().image.clone_durable(storage::kStorageDirectory)},
+      replica(open_current_copy(file_system, options)) {}
 
 bool DurableCopies::DiskContent::has_copy(const RangeCopy& copy) const {
   return (copy.team == kNoTeam || copy.team == marker.team) && marker.version >= copy.min_version &&
@@ -33,22 +50,11 @@ CopyPresence DurableCopies::find_copy(Process& process, const RangeCopy& copy) {
 }
 
 Result<DurableCopies::DiskContent> DurableCopies::read_disk(Process& process) const {
-  DiskDevice device{.image = process.get_device().image.clone_durable(storage::kStorageDirectory)};
-  SimulatedFileSystem file_system(device);
-  const Result<storage::Manifest> manifest = storage::read_manifest(file_system);
-  if (manifest.has_error(ErrorCode::file_not_found)) return DiskContent();
-  CIRRUS_RETURN_IF_ERROR(manifest);
-  const EngineOpener open_engine = options_.engine == EngineKind::model
-                                       ? make_model_engine_opener(0)
-                                       : make_simulated_rocksdb_opener(0);
-  const Result<std::shared_ptr<Engine>> engine = open_engine(
-      file_system, storage::make_engine_options(*options_.roles.storage, manifest->engine_id));
-  CIRRUS_RETURN_IF_ERROR(engine);
-  const Result<storage::StoredReplica> replica =
-      storage::load_replica(*engine, manifest->membership.team);
-  CIRRUS_RETURN_IF_ERROR(replica);
-  return DiskContent{process.get_world().get_time(), replica->marker,
-                     storage::ShardMap(replica->shards)};
+  const ClonedCopy copy(process, options_);
+  if (copy.replica.has_error(ErrorCode::file_not_found)) return DiskContent();
+  CIRRUS_RETURN_IF_ERROR(copy.replica);
+  return DiskContent{process.get_world().get_time(), copy.replica->marker,
+                     storage::ShardMap(copy.replica->shards)};
 }
 
 }  // namespace cirrus::simulator

@@ -3,6 +3,7 @@
 #include "roles/storage/persistence/disk_format.h"
 #include "simulator/cluster/cluster_options.h"
 #include "simulator/cluster/message_tap.h"
+#include "simulator/world/simulated_file_system.h"
 
 namespace cirrus::simulator {
 
@@ -11,6 +12,15 @@ struct RangeCopy {
   KeyRange range;
   TeamId team = kNoTeam;
   Version min_version = 0;
+};
+
+// The current copy of a node, opened on a clone of the durable part of its disk.
+struct ClonedCopy {
+  ClonedCopy(Process& process, const ClusterOptions& options);
+
+  DiskDevice device;
+  SimulatedFileSystem file_system{device};
+  Result<storage::StoredReplica> replica;  // file_not_found if there is no manifest.
 };
 
 enum class CopyPresence : uint8_t { present, absent, unreadable };

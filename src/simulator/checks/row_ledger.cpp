@@ -20,6 +20,19 @@ RowLedger::RowLedger(SimulatedCluster& cluster, Violations& violations)
       database_(&cluster.open_database(process_)),
       writer_(world_.start(process_, write_rows())) {}
 
+bool RowLedger::is_name_of_tenant(BytesView name, TenantId tenant) const {
+  return name == tenant_names_.at(tenant) || name == fmt::format("recovered-{:016x}", tenant);
+}
+
+void RowLedger::wait_for_commits(uint64_t commit_count, Duration timeout) {
+  const uint64_t expected_count = rows_.size() + commit_count;
+  const Duration deadline = world_.get_time() + timeout;
+  while (rows_.size() < expected_count) {
+    if (world_.get_time() >= deadline) return violations_.add("liveness: commits do not resume");
+    world_.run_for(100ms);
+  }
+}
+
 Task<> RowLedger::reopen_diverged_database() {
   Transaction transaction(*database_, database_->get_default_tenant());
   const Result<Version> version = co_await transaction.get_read_version();
@@ -98,10 +111,10 @@ Task<Result<RowLedger::RowSet>> RowLedger::read_rows() {
 void RowLedger::check_surviving_prefix(const RowSet& found_rows) {
   const Row* lost_row = nullptr;
   for (const Row& row : rows_) {
-    if (accepted_names_.contains(tenant_names_.at(row.tenant)) ||
-        accepted_names_.contains(fmt::format("recovered-{:016x}", row.tenant))) {
-      continue;
-    }
+    const auto names_tenant = [&](const Bytes& name) {
+      return is_name_of_tenant(name, row.tenant);
+    };
+    if (std::ranges::any_of(accepted_names_, names_tenant)) continue;
     if (!found_rows.contains({row.tenant, row.key})) {
       lost_row = &row;
     } else if (lost_row != nullptr && row.version - lost_row->version < kUnprovenJump) {
@@ -118,9 +131,10 @@ void RowLedger::check_rows(Version last_kept_version, Version first_new_version)
                                         .value_or(Error{ErrorCode::timed_out, {}});
   if (!found_rows.is_ok()) return violations_.add_if_error("the last read", found_rows.to_status());
   check_surviving_prefix(*found_rows);
-  for (const Row& row : rows_) {
+  for (Row& row : rows_) {
+    row.is_missing = !found_rows->contains({row.tenant, row.key});
     const bool may_be_lost = last_kept_version < row.version && row.version < first_new_version;
-    if (may_be_lost || found_rows->contains({row.tenant, row.key})) continue;
+    if (may_be_lost || !row.is_missing) continue;
     violations_.add("ledger: {} of {} is lost, although its version {} is outside ({}, {})",
                     row.key, tenant_names_.at(row.tenant), row.version, last_kept_version,
                     first_new_version);

@@ -11,10 +11,24 @@ namespace cirrus::simulator {
 // to them, one commit at a time, and checks that no tenant id and no version is used twice.
 class RowLedger {
  public:
+  // An acknowledged row.
+  struct Row {
+    TenantId tenant = 0;
+    Bytes key;
+    Version version = 0;
+    bool is_missing = false;  // Set by check_rows().
+  };
+
   RowLedger(SimulatedCluster& cluster, Violations& violations);
 
-  uint64_t get_commit_count() const { return rows_.size(); }
+  const std::vector<Row>& get_rows() const { return rows_; }
+  const std::map<TenantId, Bytes>& get_tenant_names() const { return tenant_names_; }
+  // A lossy recovery may have renamed the tenant.
+  bool is_name_of_tenant(BytesView name, TenantId tenant) const;
   Version get_last_version() const { return rows_.empty() ? 0 : rows_.back().version; }
+
+  // Runs the world until `commit_count` further rows are acknowledged. A timeout is a violation.
+  void wait_for_commits(uint64_t commit_count, Duration timeout);
 
   // Only a Database that is open at some time between these calls may fail with history_diverged.
   void begin_loss() { is_loss_in_progress_ = may_database_diverge_ = true; }
@@ -29,12 +43,6 @@ class RowLedger {
   void check_rows(Version last_kept_version, Version first_new_version);
 
  private:
-  struct Row {
-    TenantId tenant = 0;
-    Bytes key;
-    Version version = 0;
-  };
-
   using RowSet = std::set<std::pair<TenantId, Bytes>>;
 
   Task<> reopen_diverged_database();

@@ -3,7 +3,7 @@
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/checks/replica_comparison.h"
 #include "simulator/checks/row_ledger.h"
-#include "simulator/faults/recovery_commands.h"
+#include "simulator/faults/recovery_operator.h"
 #include "simulator/scenarios/random_options.h"
 #include "simulator/scenarios/scenario.h"
 
@@ -11,7 +11,6 @@ namespace cirrus::simulator {
 namespace {
 
 constexpr size_t kZoneCount = 3;
-constexpr Duration kCommandTimeout = 10s;
 constexpr Duration kRepairTimeout = 180s;
 // Longer than every timeout of a recovery.
 constexpr Duration kOperatorDelay = 40s;
@@ -86,6 +85,7 @@ class DisasterRun {
     world_.run_for(random_.draw_duration(100ms, 25s));
     last_ = observe_cluster();
     ledger_.begin_loss();
+    oracle_.record_loss_of_logs();
   }
 
   void restart_on_old_disk(Process& node) {
@@ -155,7 +155,7 @@ class DisasterRun {
 
   void wipe_logs(const Machine& survivor) {
     world_.log("all_logs_lost", {});
-    are_all_logs_lost_ = true;
+    operator_.give_up_lost_logs();
     last_kept_version_ = find_durable_version(last_.snapshot, survivor);
     for (size_t index = 0; index < survivor.nodes.size(); ++index) {
       if (!survivor.layout[index].log) continue;
@@ -175,52 +175,15 @@ class DisasterRun {
     return version;
   }
 
-  // Whether `status` would show a team without a replica.
-  static bool has_unavailable_team(const ClusterSnapshot& snapshot) {
-    if (!snapshot.metadata || snapshot.metadata->is_salvage_pending(snapshot.view->state.history)) {
-      return false;
-    }
-    return std::ranges::any_of(snapshot.metadata->get_teams(), [&](const auto& entry) {
-      return std::ranges::none_of(snapshot.reports, [&](const auto& report) {
-        return has_complete_copy(entry.first, report.second);
-      });
-    });
-  }
-
-  // Storage nodes and the distributor may restart at any step of the salvage.
+  // Storage nodes and the distributor may restart at any step of the procedure.
   void recover_until_repaired() {
-    constexpr int kMinUnavailablePollCount = 6;
-    const Duration deadline = world_.get_time() + kRepairTimeout;
-    int unavailable_poll_count = 0;
-    for (int64_t restart_count = random_.draw_between(0, 3); world_.get_time() < deadline;) {
-      const ClusterSnapshot snapshot = cluster_.inspect_with_metadata();
-      if (snapshot.check_full_replication().is_ok()) break;
-      unavailable_poll_count = has_unavailable_team(snapshot) ? unavailable_poll_count + 1 : 0;
-      world_.try_run(cluster_.get_client(),
-                     force_recovery(cluster_, unavailable_poll_count == kMinUnavailablePollCount,
-                                    are_all_logs_lost_),
-                     kCommandTimeout);
-      accept_losses();
-      world_.run_for(random_.draw_duration(200ms, 1500ms));
-      if (snapshot.metadata.has_value() && restart_count-- > 0) restart_node_without_log();
-    }
-    wait_for_repair();
-  }
-
-  void accept_losses() {
-    for (const LossReport& loss : accept_reported_losses(cluster_)) {
-      for (const LostRows& rows : loss.parts) {
-        for (const Bytes& name : rows.tenants) ledger_.accept_loss(name);
-      }
-    }
-  }
-
-  void restart_node_without_log() {
     const Machine& machine = get_machine(0);
-    const size_t index = random_.draw_below(machine.nodes.size());
-    if (machine.layout[index].log) return;
-    machine.nodes[index]->lose_power();
-    machine.nodes[index]->restart();
+    ProcessList unstable_nodes;
+    for (size_t index = 0; index < machine.nodes.size(); ++index) {
+      if (!machine.layout[index].log) unstable_nodes.push_back(machine.nodes[index]);
+    }
+    operator_.recover_until_replicated(kRepairTimeout, unstable_nodes);
+    wait_for_repair();
   }
 
   // The absent zone has the only current logs, so the recovery must wait for the operator.
@@ -238,7 +201,7 @@ class DisasterRun {
     }
     last_kept_version_ = old_.acknowledged_version;
     recover_until_repaired();
-    wait_for_commits(static_cast<uint64_t>(random_.draw_between(1, 200)));
+    ledger_.wait_for_commits(static_cast<uint64_t>(random_.draw_between(1, 200)), kRepairTimeout);
   }
 
   // Only an absent storage node could show that the disks are old, so the recovery proceeds without
@@ -248,12 +211,13 @@ class DisasterRun {
     Process* const late_node = get_machine(0).nodes.back();
     late_nodes_ = {late_node};
     late_node->lose_power();
+    oracle_.record_undetectable_rollback(old_.acknowledged_version, ledger_);
     for (Process* node : cluster_.get_nodes()) {
       if (node != late_node) restart_on_old_disk(*node);
     }
     replace_lost_machines(1);
     last_kept_version_ = old_.acknowledged_version;
-    wait_for_commits(static_cast<uint64_t>(random_.draw_between(1, 200)));
+    ledger_.wait_for_commits(static_cast<uint64_t>(random_.draw_between(1, 200)), kRepairTimeout);
   }
 
   void start_late_nodes() {
@@ -263,17 +227,8 @@ class DisasterRun {
       cluster_.update_cluster_file(*node);
       node->restart();
     }
-    wait_for_commits(100);
+    ledger_.wait_for_commits(100, kRepairTimeout);
     wait_for_repair();
-  }
-
-  void wait_for_commits(uint64_t commit_count) {
-    const uint64_t expected_count = ledger_.get_commit_count() + commit_count;
-    const Duration deadline = world_.get_time() + kRepairTimeout;
-    while (ledger_.get_commit_count() < expected_count) {
-      if (world_.get_time() >= deadline) return violations_.add("liveness: commits do not resume");
-      world_.run_for(100ms);
-    }
   }
 
   void wait_for_repair() {
@@ -283,6 +238,7 @@ class DisasterRun {
   void check_data() {
     const History history = cluster_.inspect().view->state.history;
     ledger_.check_rows(last_kept_version_, history.branch_version);
+    oracle_.check_missing_rows(ledger_);
     violations_.add_if_error("the replica comparison", compare_replicas(cluster_, kRepairTimeout));
     world_.run_for(3s);  // Nodes count their quarantined directories periodically.
     for (const auto& [id, report] : cluster_.inspect().reports) check_lost_commits(report, history);
@@ -308,15 +264,16 @@ class DisasterRun {
   MessageTap tap_;
   ClusterOptions options_;
   CopyInvariants copy_invariants_{tap_, options_, violations_};
+  LossOracle oracle_{tap_, options_, violations_};
   SimulatedCluster cluster_;
   World& world_;
   Random& random_;
   RowLedger ledger_;
+  RecoveryOperator operator_{cluster_, ledger_, oracle_};
   std::map<const Process*, DiskImage> old_disks_;
   Observation old_;         // When the disks were copied.
   Observation last_;        // Just before the disaster.
   ProcessList late_nodes_;  // They return with current disks after the cluster has continued.
-  bool are_all_logs_lost_ = false;
   Version last_kept_version_ = 0;  // The surviving disks hold every commit through it.
 };
 

@@ -38,6 +38,10 @@ RunResult run_random_scenario(const RunRequest& request);
 // seeds of run_random_scenario().
 RunResult run_disaster_scenario(const RunRequest& request);
 
+// Loses or damages all copies of a team, or loses one disk in a power loss, and checks the losses
+// that `cirruskv recover` lists. It takes a twentieth of the seeds of run_random_scenario().
+RunResult run_lost_disks_scenario(const RunRequest& request);
+
 // Wipes a cluster and creates it again under running clients, which must fail without an effect.
 RunResult run_recreation_scenario(const RunRequest& request);
 

@@ -1,7 +1,7 @@
 // A salvage keeps the readable rows of damaged copies.
 
-#include <gtest/gtest-spi.h>
-
+#include "protocol/controller_messages.h"
+#include "protocol/shard_messages.h"
 #include "unit/distributor/forced_recovery_fixture.h"
 #include "unit/quarantined_files.h"
 
@@ -73,7 +73,6 @@ class DamagedSeed : public ForcedRecovery {
     ASSERT_FALSE(value.has_value() && value->is_ok());
   }
 
-  // Sends the request as release 0.2.0 does.
   CopyDescription describe_damaged_copy() {
     auto call =
         cluster->get_transport().call(first_member.get_storage_endpoint(), DescribeCopyRequest{});
@@ -145,18 +144,21 @@ class DamagedSeed : public ForcedRecovery {
     EXPECT_EQ(read_values(), make_values("unavailable"));
   }
 
-  void expect_loss_of_damaged_blocks(const std::set<size_t>& damaged_rows) {
+  // `replayed_value` is set if the logs continue the copy, so that its readable rows are no loss.
+  void expect_loss_of_damaged_blocks(const std::set<size_t>& damaged_rows,
+                                     const std::optional<Bytes>& replayed_value = {}) {
     ASSERT_EQ(describe(run_recover()), "ok");
     expect_suspension();
     const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
     ASSERT_EQ(losses.size(), 1);
-    ASSERT_EQ(losses[0].parts.size(), 2);
+    ASSERT_EQ(losses[0].parts.size(), replayed_value.has_value() ? 1 : 2);
     EXPECT_EQ(losses[0].parts[0].best_copy, std::nullopt);
     EXPECT_EQ(losses[0].parts[0].tenants, std::vector<Bytes>{"default"});
-    EXPECT_EQ(losses[0].parts[1].best_copy, members[0]->get_address());
+    if (!replayed_value.has_value())
+      EXPECT_EQ(losses[0].parts[1].best_copy, members[0]->get_address());
 
     accept_losses();
-    EXPECT_EQ(read_values(), make_values("old"));
+    EXPECT_EQ(read_values(), make_values(replayed_value.value_or("old")));
     for (int count = 0; count < 2; ++count) cluster->add_machine({kStorageOnly});
     expect_full_service();
     const std::set<size_t> missing_rows = find_missing_rows();
@@ -201,7 +203,7 @@ TEST_F(DamagedSeed, SoleCopyIsUsableIfAReadHasFoundTheDamage) {
   members[0]->crash();
   members[0]->restart();
   ASSERT_TRUE(find_missing_rows().contains(50));
-  expect_loss_of_damaged_blocks({50});
+  expect_loss_of_damaged_blocks({50}, "old");
 }
 
 TEST_F(DamagedSeed, DamageAfterTheListingNeedsAnotherAcceptance) {
@@ -264,7 +266,7 @@ TEST_F(DamagedSeed, SoleCopyIsUsableOnceItHasSpace) {
   expect_report_of_missing_space();
   members[0]->get_device().capacity_bytes = DiskDevice::kDefaultCapacityBytes;
   detect_damage();
-  expect_loss_of_damaged_blocks({50});
+  expect_loss_of_damaged_blocks({50}, "old");
 }
 
 TEST_F(DamagedSeed, FreedSpaceIsDetectedDuringAPendingSalvage) {
@@ -305,25 +307,72 @@ TEST_F(DamagedSeed, NodeReportsItsPendingScan) {
   EXPECT_FALSE(describe_damaged_copy().is_scan_pending);
 }
 
-using DamagedSeedKnownIssue = DamagedSeed;
+TEST_F(DamagedSeed, ReadableRowsKeepTheCommitsThatIntactLogsHold) {
+  write_values("new");
+  damage_sole_copy();
+  detect_damage();
+  expect_loss_of_damaged_blocks({50}, "new");
+}
 
-TEST_F(DamagedSeedKnownIssue, CopyIsOfferedToADistributorThatListsNoLoss) {
+TEST_F(DamagedSeed, CopyIsUnchangedUntilItsLossIsAccepted) {
+  write_values("new");
   damage_sole_copy();
   detect_damage();
   run_for(kPersistenceDelay);
   const CopyDescription copy = describe_damaged_copy();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(copy.ranges.empty()), "ranges");
+  ASSERT_EQ(describe(run_recover()), "ok");
+  EXPECT_EQ(describe_damaged_copy().scan_id, copy.scan_id);
+  EXPECT_FALSE(has_quarantined_file(*members[0]));
+  for (Process* node : {members[1], members[2]}) node->restart();
+  run_for(kPersistenceDelay);
+  EXPECT_EQ(read_values(), make_values("new"));
+  EXPECT_EQ(find_missing_rows(), std::set<size_t>());
 }
 
-TEST_F(DamagedSeedKnownIssue, SalvageOmitsCommitsThatIntactLogsHold) {
-  write_values("new");
-  damage_sole_copy();
-  detect_damage();
+// The other members have trimmed the logs beyond the copy.
+TEST_F(DamagedSeed, CopyOfAFormerMemberSuppliesItsReadableRows) {
+  members[0]->crash();
+  damage_row(*members[0], 50);
+  cluster->add_machine({kStorageOnly});
+  cluster->find_role(RoleKind::log).restart();
+  run_for(2 * kPersistenceDelay);
+  const ProcessList new_members = list_members();
+  ASSERT_EQ(std::ranges::count(new_members, members[0]), 0);
+  for (Process* node : new_members) node->crash();
+  members[0]->restart();
+  // The node has read no row, so the first plan takes its copy for intact.
   ASSERT_EQ(describe(run_recover()), "ok");
   accept_losses();
-  const Bytes value = read_values().at("other");
-  ASSERT_NE(value, "unavailable");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "old");
+  expect_loss_of_damaged_blocks({50});
+}
+
+TEST_F(DamagedSeed, CopyThatWasDamagedWhenItLeftItsTeamSuppliesItsReadableRows) {
+  SimulatedNetwork& network = cluster->get_world().get_network();
+  Process* spare = cluster->add_machine({kStorageOnly}).nodes.front();
+  const ProcessList new_members{members[1], members[2], spare};
+  network.partition({members[0]}, new_members);
+  damage_row(*members[0], 50);
+  members[0]->restart();
+  run_for(2s);
+  for (uint64_t position = 0;;) {
+    auto call = cluster->get_transport().call(first_member.get_storage_endpoint(),
+                                              VerifyFileRequest{position});
+    const auto reply = cluster->run(make_task<Result<VerifyFileReply>>(std::move(call)));
+    if (!reply.is_ok()) break;
+    position = reply->next_position;
+    ASSERT_NE(position, 0);
+  }
+  auto drain =
+      cluster->get_transport().call({cluster->inspect().view->controller, kControllerService},
+                                    ConfigureRequest{.nodes_to_drain = {first_member.id}});
+  ASSERT_TRUE(cluster->run(make_task<Result<ConfigureRequest::Reply>>(std::move(drain))).is_ok());
+  cluster->find_role(RoleKind::log).restart();
+  run_for(2 * kPersistenceDelay);
+  ASSERT_EQ(get_metadata().find_team_of_node(first_member.id), nullptr);
+  for (Process* node : new_members) node->crash();
+  network.heal();
+  for (int count = 0; count < 3; ++count) cluster->add_machine({kStorageOnly});
+  expect_loss_of_damaged_blocks({50});
 }
 
 TEST_F(DamagedSeed, NoAcceptancePrecedesAScanThatEndsWithoutSpace) {

@@ -1,5 +1,6 @@
 // Damage to a log's files must not pass as a trim, an unfinished recruitment or the end of a read.
 
+#include "protocol/metadata_snapshot.h"
 #include "roles/log/log_directory.h"
 #include "roles/log/log_scan.h"
 #include "unit/log/log_fixture.h"
@@ -78,6 +79,12 @@ class LogDamage : public LogFixture {
     publish_generation(recruit_generation({{3}}, last_version_, last_version_));
     view_.state.generations = {get_generation()};
     publish_view();
+  }
+
+  // A log node that has missed a retired generation reads the teams from such a snapshot.
+  void commit_metadata_snapshot() {
+    commit_record({{kMetadataSnapshotStream, serialize(SnapshotPart{})}});
+    commit_record({});  // It tells the log that the snapshot is committed.
   }
 };
 
@@ -228,15 +235,17 @@ TEST_F(LogDamage, TrimNeedsNoFreeSpace) {
 }
 
 TEST_F(LogDamage, LogWithoutManifestServesItsFramesUntilItRetires) {
+  follow_metadata();
   publish_generation(recruit_generation({{0}}));
   commit_records(20);
   get_image().remove(nodes_[0].list_files("manifest").at(0));
   EXPECT_TRUE(is_damaged_after_restart());
   expect_complete_stream(start_reader(kStream, 0), kStream);
-  // The fixture has no storage to confirm a retirement that the restarted process has missed.
   publish_view();
   retire_generation();
-  world_.run_for(1s);
+  const Duration deadline = world_.get_time() + 1s;
+  commit_metadata_snapshot();
+  world_.run_for(deadline - world_.get_time());
   EXPECT_TRUE(nodes_[0].list_files("segment").empty());
 }
 

@@ -52,6 +52,7 @@ TEST_F(LogGeneration, StartRecordIsDurableBeforeRecruitmentReplies) {
 }
 
 TEST_F(LogGeneration, LogIsDeletedOnlyOnceALaterGenerationOmitsIt) {
+  follow_metadata();
   start_first_generation();
   const Generation pending = recruit_generation({{3}}, last_version_, last_version_);
   publish_view();

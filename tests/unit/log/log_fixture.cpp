@@ -50,13 +50,14 @@ void LogNode::start() {
   auto& transport = process.emplace<rpc::Transport>(runtime, rpc::TransportOptions{});
   EXPECT_TRUE(transport.listen(info.address).is_ok());
   views = &process.emplace<ViewHolder>();
-  auto& idle_follower = process.emplace<MetadataFollower>(transport, process.emplace<ViewHolder>());
+  auto& follower = process.emplace<MetadataFollower>(
+      transport, should_follow_metadata ? *views : process.emplace<ViewHolder>());
   const RoleContext context{runtime,
                             transport,
                             info,
                             1,
                             *views,
-                            idle_follower,
+                            follower,
                             process.emplace<Condition>(),
                             process.emplace<CommitWitness>()};
   host = &process.adopt(*process.get_world().run(process, open_log_host(context, options_)));
@@ -95,7 +96,7 @@ LogFixture::LogFixture()
 
 Generation LogFixture::recruit_generation(const std::vector<std::vector<size_t>>& groups,
                                           Version begin_version, Version recovery_version) {
-  while (nodes_.size() < kNodeCount) nodes_.emplace_back(world_, nodes_.size(), options_);
+  start_nodes();
   Generation generation{++last_generation_id_, begin_version, recovery_version,
                         last_version_ + kRecoveryJump};
   for (const std::vector<size_t>& node_indexes : groups) {
@@ -136,6 +137,18 @@ void LogFixture::publish_generation(const Generation& generation) {
   last_version_ = committed_version_ = generation.start_version;
   view_.state.generations.push_back(generation);
   publish_view();
+}
+
+void LogFixture::start_nodes() {
+  while (nodes_.size() < kNodeCount) nodes_.emplace_back(world_, nodes_.size(), options_);
+}
+
+void LogFixture::follow_metadata() {
+  start_nodes();
+  for (LogNode& node : nodes_) {
+    node.should_follow_metadata = true;
+    node.restart();
+  }
 }
 
 void LogFixture::publish_view() {

@@ -38,6 +38,8 @@ class LogNode {
   NodeInfo info;
   ViewHolder* views = nullptr;
   LogHost* host = nullptr;
+  // Takes effect at the next start. A retirement needs the metadata, which lists no team here.
+  bool should_follow_metadata = false;
 
  private:
   void start();
@@ -73,6 +75,8 @@ class LogFixture : public testing::Test {
                                          const RoleInstance& instance) const;
   void publish_generation(const Generation& generation);
   void publish_view();
+  // Restarts the nodes so that they can confirm retirements. Call it before the first recruitment.
+  void follow_metadata();
   void start_first_generation() { publish_generation(recruit_generation({{0, 1, 2}})); }
 
   const Generation& get_generation() const { return view_.get_generation(); }
@@ -119,6 +123,7 @@ class LogFixture : public testing::Test {
   std::map<StreamId, Entries> sent_entries_;
 
  private:
+  void start_nodes();
   void handle_durable_version(const DurableVersionMessage& message) {
     durable_versions_[message.log] = message.durable_version;
   }

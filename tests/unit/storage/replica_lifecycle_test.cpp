@@ -153,6 +153,19 @@ TEST_F(ReplicaLifecycleTest, OneDisposalAttemptPrecedesTheNextMembership) {
   EXPECT_EQ(std::ranges::count(run_actions(100), verify), 0);
 }
 
+TEST_F(ReplicaLifecycleTest, AcceptedExtractionReturnsToTheStoredMembership) {
+  close_as_damaged();
+  leave_team();
+  lifecycle.join_team(kNextMembership);
+  EXPECT_EQ(std::ranges::count(run_actions(100), extract_readable_rows), 0);
+  facts.is_extraction_accepted = true;
+  EXPECT_EQ(run_action(), extract_readable_rows);
+  lifecycle.record_stored_engine(2);
+  lifecycle.resume_membership(kMembership);
+  EXPECT_EQ(lifecycle.get_membership(), kMembership);
+  EXPECT_EQ(lifecycle.get_phase(), ReplicaPhase::closed);
+}
+
 TEST_F(ReplicaLifecycleTest, ReplacedEngineLosesTheDescriptionOfItsPredecessor) {
   close_as_stale(ErrorCode::stream_trimmed);
   lifecycle.record_stored_engine(1);

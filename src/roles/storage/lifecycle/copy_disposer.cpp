@@ -3,6 +3,19 @@
 #include <set>
 
 namespace cirrus::storage {
+namespace {
+
+// Returns as complete each range of which a damaged copy may have rows. `scanned_copy` may be null.
+CopyDescription describe_possible_ranges(const CopyDescription* scanned_copy) {
+  CopyDescription copy =
+      scanned_copy != nullptr
+          ? *scanned_copy
+          : CopyDescription{.ranges = {{.range = {Bytes(), Bytes(kAbsoluteKeyEnd)}}}};
+  for (HeldRange& held : copy.ranges) held.is_complete = true;
+  return copy;
+}
+
+}  // namespace
 
 Task<> CopyDisposer::dispose_unused_copy() {
   const bool is_redundant =
@@ -79,16 +92,20 @@ Task<bool> CopyDisposer::wait_until_replaceable(const StoredReplica& replacement
 
 bool CopyDisposer::must_preserve_copy() const {
   const ReplicaPhase phase = lifecycle_.get_phase();
-  return host_.must_quarantine_copy() || phase == ReplicaPhase::former_damaged ||
-         phase == ReplicaPhase::bootstrap_failed;
+  // A copy with readable rows waits for its confirmation instead, because no plan would find it in
+  // the quarantine.
+  const bool is_unreadable = phase == ReplicaPhase::former_damaged &&
+                             !lifecycle_.is_first_scan_pending() &&
+                             store_.find_scanned_copy() == nullptr;
+  return host_.must_quarantine_copy() || is_unreadable || phase == ReplicaPhase::bootstrap_failed;
 }
 
 Task<bool> CopyDisposer::check_redundancy(CopyDescription copy, DeletionPurpose purpose) {
   if (host_.must_quarantine_copy() || lifecycle_.get_phase() == ReplicaPhase::bootstrap_failed)
     co_return false;
-  const bool are_ranges_unknown = lifecycle_.get_phase() == ReplicaPhase::former_damaged;
-  if (are_ranges_unknown) {
-    copy.ranges = {{.range = {Bytes(), Bytes(kAbsoluteKeyEnd)}, .is_complete = true}};
+  const bool is_damaged = lifecycle_.get_phase() == ReplicaPhase::former_damaged;
+  if (is_damaged) {
+    copy = describe_possible_ranges(store_.find_scanned_copy());
     purpose = DeletionPurpose::replace_copy;
   }
   const bool is_confirmed =
@@ -96,7 +113,7 @@ Task<bool> CopyDisposer::check_redundancy(CopyDescription copy, DeletionPurpose 
   // A lossy recovery may have chosen the copy meanwhile.
   if (!is_confirmed || host_.must_quarantine_copy() || host_.is_lossy_recovery_pending())
     co_return false;
-  if (are_ranges_unknown) lifecycle_.record_redundancy();
+  if (is_damaged) lifecycle_.record_redundancy();
   co_return true;
 }
 

@@ -1,5 +1,6 @@
 #include "roles/storage/lifecycle/copy_repairer.h"
 
+#include "base/probe.h"
 #include "roles/storage/transfer/copy_confirmation.h"
 #include "runtime/combinators.h"
 
@@ -46,12 +47,11 @@ Task<Status> CopyRepairer::rebuild_from_readable_rows() {
 }
 
 Task<> CopyRepairer::scan_unless_interrupted(Task<> interruption, Duration delay) {
-  std::optional<Result<std::vector<ShardRecord>>> shards;
-  co_await race(std::move(interruption), store_result(scan_copy(delay), shards));
-  if (!shards.has_value()) co_await store_.close_copy();
+  co_await race(std::move(interruption), scan_copy(delay));
+  co_await store_.close_copy();
 }
 
-Task<Result<std::vector<ShardRecord>>> CopyRepairer::scan_copy(Duration delay) {
+Task<> CopyRepairer::scan_copy(Duration delay) {
   co_await sleep_for(delay);
   Runtime& runtime = context_.runtime;
   const Instant start_time = runtime.get_time();
@@ -59,7 +59,7 @@ Task<Result<std::vector<ShardRecord>>> CopyRepairer::scan_copy(Duration delay) {
   lifecycle_.record_scan(shards.is_ok(), start_time, runtime.get_time());
   if (!shards.is_ok()) {
     runtime.log(Severity::warning, "storage_scan_failed", "{}", shards.get_error().to_string());
-    co_return shards;
+    co_return;
   }
   const auto is_incomplete = [](const ShardRecord& shard) {
     return shard.state.copy == CopyState::incomplete;
@@ -68,7 +68,21 @@ Task<Result<std::vector<ShardRecord>>> CopyRepairer::scan_copy(Duration delay) {
               "a salvage can use the damaged copy, except for {} incomplete ranges",
               std::ranges::count_if(*shards, is_incomplete));
   scan_ended_.notify_all();
-  co_return shards;
+}
+
+Task<> CopyRepairer::extract_readable_rows() {
+  CIRRUS_ASSERT(host_.is_extraction_accepted());
+  const Result<StoredReplica> stored = co_await store_.extract_readable_rows();
+  if (!stored.is_ok()) {
+    context_.runtime.log(Severity::error, "storage_seed_failed", "{}; run `cirruskv recover` again",
+                         stored.get_error().to_string());
+    // Further damage gives the copy another `scan_id`, which the plan does not list.
+    co_return co_await scan_copy(kMaxRebuildDelay);
+  }
+  CIRRUS_PROBE("the readable rows of a damaged copy become a replica");
+  lifecycle_.record_stored_engine(store_.get_engine_id());
+  lifecycle_.resume_membership(*store_.get_membership());
+  host_.open_rebuilt_replica(*stored);
 }
 
 Task<> CopyRepairer::monitor_conversion_space() {

@@ -15,15 +15,19 @@ class CopyRepairer {
   // Opens the copy if it passes verification, or if teammates can supply its unreadable rows.
   Task<> verify_copy();
 
-  // Finds the readable ranges of the damaged copy for the inventory of a lossy recovery.
-  Task<Result<std::vector<ShardRecord>>> scan_copy(Duration delay);
-  // A scan reads all rows, so it must not delay a rebuild that `interruption` makes possible.
+  // Finds the readable ranges of the damaged copy for the inventory of a lossy recovery. A scan
+  // reads all rows, so it must not delay a rebuild that `interruption` makes possible.
   Task<> scan_unless_interrupted(Task<> interruption, Duration delay);
+
+  // Replaces the scanned copy by its readable rows, and opens those as an ordinary replica, which
+  // replays what the logs hold. Requires: ReplicaHost::is_extraction_accepted().
+  Task<> extract_readable_rows();
 
   // Offers a scanned copy again once its disk has space. It runs for the life of the node.
   Task<> monitor_conversion_space();
 
  private:
+  Task<> scan_copy(Duration delay);
   Task<Status> rebuild_from_readable_rows();
 
   ReplicaHost& host_;

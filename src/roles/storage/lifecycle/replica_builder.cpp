@@ -4,8 +4,6 @@
 #include "cluster/disaster_recovery/quarantine.h"
 #include "roles/storage/lifecycle/copy_provenance.h"
 #include "roles/storage/lifecycle/log_probe.h"
-#include "roles/storage/seed_ranges.h"
-#include "runtime/combinators.h"
 
 namespace cirrus::storage {
 namespace {
@@ -56,36 +54,12 @@ Task<> ReplicaBuilder::bootstrap_from_stored_copy(Team team, VersionMarker marke
   const Result<StoredReplica> stored =
       co_await store_.convert_copy(lifecycle_.get_membership(), marker);
   if (stored.is_ok()) co_return host_.open_replica(*stored);
-  std::string reason = stored.get_error().to_string();
-  if (stored.has_error(ErrorCode::data_corrupt)) {
-    lifecycle_.record_failed_bootstrap();
-    const Result<StoredReplica> readable = co_await convert_readable_rows(team, marker);
-    if (readable.is_ok()) co_return host_.open_replica(*readable);
-    reason += "; " + readable.get_error().message;
-  }
-  runtime.log(Severity::error, "storage_seed_failed", "{}; run `cirruskv recover` again", reason);
-  if (lifecycle_.get_phase() != ReplicaPhase::bootstrap_failed)
+  runtime.log(Severity::error, "storage_seed_failed", "{}; run `cirruskv recover` again",
+              stored.get_error().to_string());
+  if (!stored.has_error(ErrorCode::data_corrupt) && !lifecycle_.is_damaged())
     co_await runtime.terminate_process(stored.get_error());
+  lifecycle_.record_failed_bootstrap();
   lifecycle_.record_failed_verification(start_time, runtime.get_time());
-}
-
-// The salvage may have surveyed the copy before some of its damage was known. Only the first entry
-// of the stream tells which ranges it expects; the loss of any of those has not been accepted.
-Task<Result<StoredReplica>> ReplicaBuilder::convert_readable_rows(Team team, VersionMarker marker) {
-  const Result<std::vector<ShardRecord>> shards = co_await repairer_.scan_copy({});
-  CIRRUS_CO_RETURN_IF_ERROR(shards);
-  const std::optional<Result<std::vector<KeyRange>>> ranges = co_await run_with_timeout(
-      read_seed_ranges(context_, team.id, {marker.timeline, marker.version}), kLogProbeTimeout);
-  if (!ranges.has_value()) {
-    co_return make_error(ErrorCode::timed_out, "no log has sent the first entry of team {}",
-                         team.id);
-  }
-  CIRRUS_CO_RETURN_IF_ERROR(*ranges);
-  if (!can_restore_ranges(*shards, **ranges)) {
-    co_return make_error(ErrorCode::data_corrupt, "team {} needs unreadable rows", team.id);
-  }
-  CIRRUS_PROBE("the readable rows of a damaged copy seed a team");
-  co_return co_await store_.convert_readable_rows(lifecycle_.get_membership(), marker, **ranges);
 }
 
 // The other copies of the stored copy's team may have been lost since the inventory, so the stored

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "roles/storage/lifecycle/copy_disposer.h"
-#include "roles/storage/lifecycle/copy_repairer.h"
 
 namespace cirrus::storage {
 
@@ -9,9 +8,8 @@ namespace cirrus::storage {
 // a teammate's checkpoint, or from the team's whole stream.
 class ReplicaBuilder {
  public:
-  ReplicaBuilder(ReplicaHost& host, const StorageOptions& options, CopyDisposer& disposer,
-                 CopyRepairer& repairer)
-      : host_(host), options_(options), disposer_(disposer), repairer_(repairer) {}
+  ReplicaBuilder(ReplicaHost& host, const StorageOptions& options, CopyDisposer& disposer)
+      : host_(host), options_(options), disposer_(disposer) {}
 
   // Tries each source once, and opens the new copy. Requires: the metadata is current.
   Task<> try_to_rebuild();
@@ -23,7 +21,6 @@ class ReplicaBuilder {
  private:
   bool is_bootstrap_due() const;
   Task<> bootstrap_from_stored_copy(Team team, VersionMarker marker);
-  Task<Result<StoredReplica>> convert_readable_rows(Team team, VersionMarker marker);
   Task<> bootstrap_from_former_copy(Team team, VersionMarker marker);
   Task<> try_to_replay_stream(Team team);
   Task<> copy_from_teammate(std::vector<TeamMember> members);
@@ -33,7 +30,6 @@ class ReplicaBuilder {
   ReplicaHost& host_;
   const StorageOptions& options_;
   CopyDisposer& disposer_;
-  CopyRepairer& repairer_;
   const RoleContext& context_ = host_.get_context();
   ReplicaStore& store_ = host_.get_store();
   ReplicaLifecycle& lifecycle_ = host_.get_lifecycle();

@@ -154,21 +154,25 @@ bool ReplicaHost::is_lossy_recovery_pending() const {
 bool ReplicaHost::must_quarantine_copy() const {
   const std::optional<Membership> membership = store_.get_membership();
   if (!membership.has_value()) return false;
-  const CopyProvenance copy{
+  CopyProvenance copy{
       .membership = *membership,
       .branch_version = store_.get_branch_version(),
       .point = is_open() ? replica_->get_committed_point() : lifecycle_.get_closed_point(),
       .ranges = is_open() ? describe_open_copy().ranges : lifecycle_.get_stale_copy().ranges};
+  if (const CopyDescription* scanned_copy = store_.find_scanned_copy()) {
+    if (!copy.point.has_value()) copy.point = scanned_copy->point;
+    copy.ranges = scanned_copy->ranges;
+  }
   return may_hold_lost_commits(copy, get_history(), get_metadata()) || is_bootstrap_copy() ||
          must_bootstrap_from_former_copy();
 }
 
 bool ReplicaHost::is_bootstrap_copy() const {
   const Team* team = find_bootstrapped_team(get_metadata(), context_.node.id);
-  const CopyDescription* copy =
-      lifecycle_.is_stale() ? &lifecycle_.get_stale_copy() : store_.find_scanned_copy();
-  return team != nullptr && copy != nullptr && team->seed_version == copy->point.version &&
-         !team->seed_copy_id.has_value();
+  // A later extraction has the same version, but lacks rows that the team expects.
+  return team != nullptr && lifecycle_.is_stale() &&
+         team->seed_version == lifecycle_.get_stale_copy().point.version &&
+         !team->seed_copy_id.has_value() && store_.get_extraction_version() < team->created_version;
 }
 
 bool ReplicaHost::must_bootstrap_from_former_copy() const {
@@ -182,7 +186,17 @@ bool ReplicaHost::is_membership_current() const {
 }
 
 bool ReplicaHost::may_retry_logs() const {
-  return lifecycle_.retries_logs() && (lifecycle_.is_member() || !must_quarantine_copy());
+  return lifecycle_.retries_logs() &&
+         !get_metadata().is_abandoned(lifecycle_.get_stale_copy().team);
+}
+
+bool ReplicaHost::is_extraction_accepted() const {
+  const CopyDescription* copy = store_.find_scanned_copy();
+  const ClusterView* view = context_.views.get().get();
+  if (copy == nullptr || view == nullptr || store_.lacks_conversion_space()) return false;
+  const StoredRecoveryPlan* plan = view->state.find_accepted_plan();
+  return plan != nullptr && std::ranges::count(plan->scan_ids, copy->scan_id) > 0 &&
+         is_lossy_recovery_pending();
 }
 
 CopyDescription ReplicaHost::describe_open_copy() const { return replica_->describe_copy(); }
@@ -194,7 +208,8 @@ StorageProgress ReplicaHost::get_progress() const {
   if (is_open()) progress = replica_->get_progress();
   progress.joined_version = membership.joined_version;
   progress.is_stranded = lifecycle_.is_stale();
-  progress.is_damaged = lifecycle_.is_damaged_member();
+  progress.is_damaged =
+      lifecycle_.is_member() ? lifecycle_.is_damaged_member() : lifecycle_.is_damaged();
   progress.may_hold_lost_commits = lifecycle_.get_phase() == ReplicaPhase::quarantining ||
                                    ((lifecycle_.is_stale() || lifecycle_.is_damaged()) &&
                                     context_.views.get() != nullptr && must_quarantine_copy());
@@ -219,10 +234,18 @@ CopyDescription ReplicaHost::describe_closed_copy(const DescribeCopyRequest& req
   if (scanned_copy != nullptr && store_.lacks_conversion_space())
     copy = {.lacks_conversion_space = true};
   copy.is_scan_pending = scanned_copy == nullptr && lifecycle_.is_first_scan_pending();
+  if (copy.is_scan_pending) copy.team = store_.get_membership().value_or(Membership()).team;
   copy.is_durable = copy.state == CopyDescription::State::stranded;
-  copy.is_replayable = may_retry_logs();
-  if (copy.is_replayable && lifecycle_.is_log_retry_due(request.forced_version))
-    copy.state = CopyDescription::State::changing;
+  copy.is_replayable =
+      may_retry_logs() || (copy.is_damaged && !get_metadata().is_abandoned(copy.team));
+  // The request may have overtaken the view with the accepted plan.
+  const bool is_view_outdated =
+      request.forced_version >
+      (context_.views.get() == nullptr ? 0 : get_history().forced_timeline.start_version);
+  const bool is_changing =
+      copy.is_damaged ? is_view_outdated || is_extraction_accepted()
+                      : may_retry_logs() && lifecycle_.is_log_retry_due(request.forced_version);
+  if (is_changing) copy.state = CopyDescription::State::changing;
   if (lifecycle_.is_stale()) copy.branch_version = store_.get_branch_version();
   const FormerMetadata& former = context_.metadata.get_former_metadata();
   copy.former_metadata_position = former.position;

@@ -57,6 +57,8 @@ class ReplicaHost {
 
   // Whether the closed copy may follow its stream again after a lossy recovery.
   bool may_retry_logs() const;
+  // Whether an accepted plan uses the damaged copy with the ranges of its last scan.
+  bool is_extraction_accepted() const;
 
   // Requires: is_open().
   CopyDescription describe_open_copy() const;

@@ -8,6 +8,7 @@ namespace cirrus::storage {
 using enum ReplicaPhase;
 
 ReplicaAction ReplicaLifecycle::choose_next_action(const ReplicaFacts& facts) const {
+  if (facts.is_extraction_accepted) return ReplicaAction::extract_readable_rows;
   if (!is_member()) return choose_spare_action(facts);
   if (phase_ == open) return ReplicaAction::serve;
   if (const std::optional<ReplicaAction> action = continue_repair_round(facts)) return *action;
@@ -44,7 +45,8 @@ std::optional<ReplicaAction> ReplicaLifecycle::continue_repair_round(
       if (should_verify(facts)) return verify;
       [[fallthrough]];
     case verify:
-      return is_scan_due(facts.now) ? scan_until_teammate_follows : back_off;
+      if (!is_scan_due(facts.now)) return back_off;
+      return phase_ == former_damaged ? scan_until_redundant : scan_until_teammate_follows;
     case retry_logs:
     case scan_until_teammate_follows:
       return back_off;
@@ -82,6 +84,12 @@ void ReplicaLifecycle::leave_team() {
   last_action_ = ReplicaAction::serve;
   if (is_stale()) return enter_phase(former);
   enter_phase(is_damaged() ? former_damaged : phase_);
+}
+
+void ReplicaLifecycle::resume_membership(Membership stored_membership) {
+  if (membership_ == stored_membership) return;
+  if (is_member()) leave_team();
+  join_team(stored_membership);
 }
 
 void ReplicaLifecycle::record_stored_engine(std::optional<uint64_t> engine_id) {

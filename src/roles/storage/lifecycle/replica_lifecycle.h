@@ -33,7 +33,7 @@ enum class ReplicaPhase : uint8_t {
   bootstrap_failed,  // The copy of an earlier team is too damaged to start the current team.
   // The next two are copies of an ended membership. The node may have joined another team since.
   former,          // Stale.
-  former_damaged,  // Its ranges are unknown, so every team must confirm a copy.
+  former_damaged,  // Until a scan finds its ranges, every team must confirm a copy.
   quarantining,
 };
 
@@ -50,10 +50,11 @@ enum class ReplicaAction : uint8_t {
   // The actions of a node without a membership.
   join_team,
   dispose,
-  scan_until_redundant,
   // The actions of any node.
   wait_for_metadata,
+  scan_until_redundant,
   retry_logs_for_recovery,
+  extract_readable_rows,
 };
 
 // What the choice of an action needs to know about the cluster.
@@ -65,6 +66,7 @@ struct ReplicaFacts {
   Membership assigned_membership;  // The node's membership in the metadata.
   bool must_quarantine_copy = false;
   bool is_stale_copy_in_history = false;
+  bool is_extraction_accepted = false;  // See ReplicaHost.
 };
 
 class ReplicaLifecycle {
@@ -76,6 +78,9 @@ class ReplicaLifecycle {
   void join_team(Membership membership);
   // Requires: the copy is not open.
   void leave_team();
+  // Makes the node follow the membership of its stored copy, as after a restart, until the metadata
+  // is current.
+  void resume_membership(Membership stored_membership);
   // Takes the engine that the manifest names. A change discards all that is known about the copy.
   void record_stored_engine(std::optional<uint64_t> engine_id);
   void record_open();

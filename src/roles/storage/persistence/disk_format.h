@@ -36,8 +36,11 @@ struct Manifest {
   std::optional<uint64_t> preserved_engine_id;
   // Of a History that contains all versions of the engine. It stays readable if the engine is not.
   Version branch_version = 0;
+  // If not 0, the engine has only the readable rows of a damaged copy, and this is the start
+  // version of the lossy recovery whose plan has accepted that.
+  Version extraction_version = 0;
   CIRRUS_STORED_FIELDS((1, membership), (2, engine_id), (3, preserved_engine_id),
-                       (4, branch_version));
+                       (4, branch_version), (5, extraction_version));
 };
 
 // Written atomically with each batch: the engine holds the team's stream through `version`.

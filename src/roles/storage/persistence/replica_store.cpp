@@ -1,5 +1,6 @@
 #include "roles/storage/persistence/replica_store.h"
 
+#include "base/checksum.h"
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
 #include "roles/storage/memory_budget.h"
@@ -288,6 +289,7 @@ Task<Result<std::vector<ShardRecord>>> ReplicaStore::scan_for_salvage() {
   CIRRUS_CO_RETURN_IF_ERROR(scanned);
   scanned_engine_id_ = manifest_->engine_id;
   scanned_copy_ = describe_damaged_copy(*scanned, get_branch_version());
+  scanned_copy_->scan_id = compute_checksum(serialize(*scanned_copy_), scanned_engine_id_);
   co_return std::move(scanned->shards);
 }
 
@@ -314,11 +316,17 @@ const CopyDescription* ReplicaStore::find_scanned_copy() const {
   return is_stored && scanned_copy_.has_value() ? &*scanned_copy_ : nullptr;
 }
 
-Task<Result<StoredReplica>> ReplicaStore::convert_readable_rows(
-    Membership membership, VersionMarker marker, std::vector<KeyRange> required_ranges) {
-  const Manifest manifest = co_await prepare_engine(membership);
+Task<Result<StoredReplica>> ReplicaStore::extract_readable_rows() {
+  std::vector<KeyRange> required_ranges;
+  for (const HeldRange& held : find_scanned_copy()->ranges) {
+    if (held.is_complete) required_ranges.push_back(held.range);
+  }
+  Manifest manifest = co_await prepare_engine(manifest_->membership);
+  manifest.branch_version = get_branch_version();
+  manifest.extraction_version = context_.views.get()->state.history.forced_timeline.start_version;
   const Result<ConversionSpace> initial_space = co_await measure_conversion_space();
-  Result<StoredReplica> stored = co_await scan_damaged_copy(manifest.engine_id, true, marker);
+  Result<StoredReplica> stored =
+      co_await scan_damaged_copy(manifest.engine_id, /*should_align_ranges=*/true);
   // FileSystem::get_space() does not show a user quota.
   const bool is_disk_full =
       stored.has_error(ErrorCode::disk_full) || stored.has_error(kEngineStopped);
@@ -355,15 +363,14 @@ Task<Result<StoredReplica>> ReplicaStore::switch_to_readable_rows(Manifest manif
 
 // Without `destination_id`, the result has no engine. No step waits for disk space, so that
 // the node keeps asking its teammates for a checkpoint.
-Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(
-    std::optional<uint64_t> destination_id, bool should_align_ranges,
-    std::optional<VersionMarker> new_marker) {
+Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(std::optional<uint64_t> destination_id,
+                                                            bool should_align_ranges) {
   Disk& disk = context_.runtime.get_disk();
   const auto scan = std::make_shared<std::optional<ReadableRowScan>>();
   scan_ = scan;
   auto open_engines = [scan, &file_system = disk.get_file_system(), open_engine = open_engine_,
                        options = options_, manifest = *manifest_, destination_id,
-                       should_align_ranges, new_marker]() -> Status {
+                       should_align_ranges]() -> Status {
     const auto engine = open_engine(file_system, make_engine_options(options, manifest.engine_id));
     CIRRUS_RETURN_IF_ERROR(engine);
     Result<StoredReplica> source = load_replica(*engine, manifest.membership.team);
@@ -375,7 +382,6 @@ Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(
       destination = open_engine(file_system, engine_options);
       CIRRUS_RETURN_IF_ERROR(destination);
     }
-    if (new_marker.has_value()) source->marker = *new_marker;
     scan->emplace(*std::move(source), *destination, should_align_ranges);
     return {};
   };

@@ -83,18 +83,18 @@ class ReplicaStore {
   // copy has since been opened or replaced.
   const CopyDescription* find_scanned_copy() const;
   // Whether the free space was below the size of the copy at the last scan_for_salvage(), or the
-  // last convert_readable_rows() of that copy could not write its rows.
+  // last extract_readable_rows() of that copy could not write its rows.
   bool lacks_conversion_space() const {
     return is_free_space_low_ || unconverted_engine_id_ == scanned_engine_id_;
   }
   // Clears lacks_conversion_space() if enough space has been freed.
   Task<> recheck_conversion_space();
-  // Like convert_copy(), but takes only the readable rows, and quarantines the damaged copy. Fails
-  // unless they include all of `required_ranges`.
-  Task<Result<StoredReplica>> convert_readable_rows(Membership membership, VersionMarker marker,
-                                                    std::vector<KeyRange> required_ranges);
+  // Replaces the scanned copy by one of its readable rows, and quarantines it. Changes nothing
+  // unless all ranges of find_scanned_copy() are still readable.
+  Task<Result<StoredReplica>> extract_readable_rows();
 
-  // See Manifest::branch_version. Both require a copy, which may be open.
+  // See Manifest. All three require a copy, which may be open.
+  Version get_extraction_version() const { return manifest_->extraction_version; }
   Version get_branch_version() const { return manifest_->branch_version; }
   Task<> record_branch_version(Version branch_version);
 
@@ -130,8 +130,7 @@ class ReplicaStore {
   Task<Manifest> prepare_engine(Membership membership);
   Task<> mark_disposable(uint64_t engine_id);
   Task<Result<StoredReplica>> scan_damaged_copy(std::optional<uint64_t> destination_id,
-                                                bool should_align_ranges = false,
-                                                std::optional<VersionMarker> new_marker = {});
+                                                bool should_align_ranges = false);
   Task<Result<StoredReplica>> switch_to_readable_rows(Manifest manifest,
                                                       Result<StoredReplica> stored,
                                                       bool has_required_rows);

@@ -1,0 +1,124 @@
+#include "simulator/checks/present_disks.h"
+
+#include <set>
+
+#include "protocol/metadata.h"
+#include "roles/log/log_scan.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// Damage may hide further rows between two readable ones, so the nearest row on each side of
+// `range` must be readable too.
+bool is_range_readable(Engine& engine, const KeyRange& range) {
+  const auto is_in_range = [&](BytesView key, BytesView /*value*/) { return range.contains(key); };
+  return engine.scan(range.begin, kAbsoluteKeyEnd, false, ReadMode::blocking, is_in_range)
+             .is_ok() &&
+         engine.scan({}, range.begin, true, ReadMode::blocking, is_in_range).is_ok();
+}
+
+template <typename Predicate>
+bool has_mutation(BytesView payload, Predicate predicate) {
+  for (MutationList::Iterator position(payload); position != std::default_sentinel; ++position) {
+    if (predicate(*position)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+PresentDisks::PresentDisks(const ProcessList& nodes, const ClusterOptions& options,
+                           const LogStreams& streams) {
+  for (Process* node : nodes) {
+    if (!node->is_running()) continue;
+    read_logs(*node, streams);
+    auto clone = std::make_unique<ClonedCopy>(*node, options);
+    if (!clone->replica.is_ok()) continue;
+    storage::ShardMap shards(clone->replica->shards);
+    copies_.push_back({node, std::move(clone), std::move(shards)});
+  }
+  std::ranges::stable_sort(logs_, {}, &Log::begin_version);
+  for (Copy& copy : copies_) collect_later_entries(copy);
+}
+
+void PresentDisks::read_logs(Process& node, const LogStreams& streams) {
+  DiskDevice device{.image = node.get_device().image.clone_durable("logs")};
+  SimulatedFileSystem file_system(device);
+  const Result<std::vector<log_role::LogId>> ids = log_role::LogDirectory::list_logs(file_system);
+  for (const log_role::LogId& id : *ids) {
+    const log_role::LogDirectory directory(file_system, id);
+    const Result<log_role::ScannedLog> scanned = log_role::scan_log(directory, kMebibyte);
+    if (!scanned.is_ok()) continue;
+    const log_role::EntryQuery query{streams.at(id.service), scanned->index.get_trimmed_version(),
+                                     scanned->index.get_last_version()};
+    if (query.position == query.end_version) continue;
+    Result<log_role::EntryPage> page =
+        directory.read_entries(scanned->index.plan_read(query, kGibibyte), query, kGibibyte);
+    if (page.is_ok())
+      logs_.push_back({query.streams, query.position, page->end_version, std::move(page->entries)});
+  }
+}
+
+void PresentDisks::collect_later_entries(Copy& copy) const {
+  const storage::VersionMarker& marker = copy.clone->replica->marker;
+  Version position = marker.version;
+  for (const Log& log : logs_) {
+    if (!log.streams.matches(marker.team)) continue;
+    if (log.begin_version > position) return;
+    for (const log_role::LogEntry& entry : log.entries) {
+      if (entry.stream == marker.team && entry.version > marker.version)
+        copy.later_entries.emplace(entry.version, entry.payload);
+    }
+    position = std::max(position, log.end_version);
+  }
+  copy.reaches_end_of_logs = true;
+}
+
+// Otherwise the logs may have only a part of the transactions of `version`.
+bool PresentDisks::is_in_all_log_groups(Version version) const {
+  std::map<uint32_t, std::set<uint32_t>> groups_by_count;
+  return std::ranges::any_of(logs_, [&](const Log& log) {
+    std::set<uint32_t>& groups = groups_by_count[log.streams.modulus];
+    if (log.end_version >= version) groups.insert(log.streams.remainder);
+    return groups.size() == log.streams.modulus;
+  });
+}
+
+const Process* PresentDisks::find_row_holder(BytesView key, Version version) const {
+  for (const Copy& copy : copies_) {
+    if (copy.shards.get_copy_state(key) != storage::CopyState::complete) continue;
+    Engine& engine = *copy.clone->replica->engine;
+    const Result<std::optional<Bytes>> value = engine.get(key, ReadMode::blocking);
+    const auto entry = copy.later_entries.find(version);
+    const bool is_in_logs = entry != copy.later_entries.end() && is_in_all_log_groups(version) &&
+                            has_mutation(entry->second, [&](const MutationView& mutation) {
+                              return mutation.key == key;
+                            });
+    if (value.is_ok() && (value->has_value() || is_in_logs) &&
+        is_range_readable(engine, {Bytes(key), get_key_after(key)}))
+      return copy.node;
+  }
+  return nullptr;
+}
+
+const Process* PresentDisks::find_current_holder(const KeyRange& range) const {
+  const auto is_owned = [](const storage::ShardRecord& part) { return part.state.is_owned; };
+  const auto changes_range = [&](const auto& entry) {
+    return has_mutation(entry.second, [&](const MutationView& mutation) {
+      return mutation.type == MutationType::control &&
+             !deserialize<TeamControl>(mutation.value)->range.intersect(range).is_empty();
+    });
+  };
+  for (const Copy& copy : copies_) {
+    if (copy.reaches_end_of_logs &&
+        copy.shards.has_copy_state(range.begin, range.end, storage::CopyState::complete) &&
+        std::ranges::all_of(copy.shards.list_intersecting(range), is_owned) &&
+        std::ranges::none_of(copy.later_entries, changes_range) &&
+        is_range_readable(*copy.clone->replica->engine, range)) {
+      return copy.node;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace cirrus::simulator
