@@ -15,6 +15,10 @@ inline uint64_t choose_next_tenant_number(const Metadata& metadata, const Cluste
   return std::max(metadata.get_next_tenant_number(), state.get_min_tenant_number(start_version));
 }
 
+// Sets `follows_fork` of each PutTenant in `changes`, which apply to `metadata`.
+void mark_tenant_forks(std::vector<MetadataChange>& changes, const Metadata& metadata,
+                       const ClusterState& state);
+
 // Team ids have 32 bits and operators read them, so they skip only where commits may have been
 // lost: by more than the teams that a lost history can have formed, and by a random count.
 inline TeamId skip_team_ids(TeamId id, Random& random) {

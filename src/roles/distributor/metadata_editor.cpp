@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "protocol/proxy_messages.h"
+#include "roles/distributor/id_allocation.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -27,6 +28,7 @@ Task<Status> MetadataEditor::commit(Edit edit, ProposeDeltaRequest request) {
 
     request.delta.base_version = metadata.get_version();
     request.delta.changes = *std::move(changes);
+    mark_tenant_forks(request.delta.changes, metadata, context_.views.get()->state);
     const Result<ProposeDeltaReply> reply = co_await context_.transport.call(sequencer_, request);
     if (reply.is_ok()) {
       co_await context_.metadata.wait_for_position(reply->commit_version);
