@@ -54,6 +54,7 @@ class Controller final : public ControllerRole {
         tasks_(context.runtime.get_scheduler()) {
     if (context.views.get() != nullptr) registry_.adopt_proxy_counts(*context.views.get());
     sessions_.add_handlers(service_);
+    history_guard_.add_handlers(service_);
     service_.add_handler(this, &Controller::handle_list_nodes);
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);

@@ -14,6 +14,7 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
+#include "protocol/fork_messages.h"
 #include "protocol/identity_messages.h"
 #include "protocol/link_messages.h"
 #include "protocol/log_messages.h"
@@ -131,26 +132,27 @@ Samples make_samples() {
   };
   add_messages<
       AwaitAppliedRequest, RegisterNodeRequest, HeartbeatMessage, ListNodesRequest,
-      CheckStopRequest, WatchClientViewRequest, ControllerStatusRequest, ListShardsRequest,
-      ConfigureRequest, AcceptRecoveryPlanRequest, ListKnownGenerationsRequest, ReadRegisterRequest,
-      VoteRequest, ConfirmBootRequest, CreateClusterRequest, FindLostCoordinatorsRequest,
-      ForceCoordinatorsRequest, GetElectionRequest, WatchElectionRequest, ListWatchersRequest,
-      CampaignMessage, ExtendLeaseMessage, IdentifyRequest, IdentifyPeerRequest,
-      ReadPublishedValueRequest, PingRequest, PingPeersRequest, ProgressRequest, AppendMessage,
-      AwaitDurableRequest, ConfirmOpenRequest, PersistEarlyMessage, FenceRequest, RecruitLogRequest,
-      TrimMessage, SubscribeRequest, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
-      LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
-      DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
-      DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage, DurableVersionMessage,
-      ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
-      ConfirmCopyRequest, storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest,
-      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
-      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
-      FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
-      FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
-      rpc::ReserveMemoryRequest, RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest,
-      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
-      PlanProgressRequest, ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
+      CheckStopRequest, ReportForkRequest, WatchClientViewRequest, ControllerStatusRequest,
+      ListShardsRequest, ConfigureRequest, AcceptRecoveryPlanRequest, ListKnownGenerationsRequest,
+      ReadRegisterRequest, VoteRequest, ConfirmBootRequest, CreateClusterRequest,
+      FindLostCoordinatorsRequest, ForceCoordinatorsRequest, GetElectionRequest,
+      WatchElectionRequest, ListWatchersRequest, CampaignMessage, ExtendLeaseMessage,
+      IdentifyRequest, IdentifyPeerRequest, ReadPublishedValueRequest, PingRequest,
+      PingPeersRequest, ProgressRequest, AppendMessage, AwaitDurableRequest, ConfirmOpenRequest,
+      PersistEarlyMessage, FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest,
+      DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest, LocateRequest, FindTenantRequest,
+      CommitRequest, AwaitCommitRequest, ReportUsageRequest, DescribeLoadRequest, ResolveRequest,
+      AwaitRetryRequest, ResolverLoadRequest, DescribeCopyRequest, OpenProxySessionRequest,
+      SubmitBatchMessage, DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest,
+      ShardLoadsRequest, AwaitRangeDurableRequest, ConfirmCopyRequest,
+      storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest, GetValueRequest,
+      GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest, ListTenantsRequest,
+      ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest,
+      TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest, FetchPageRequest,
+      storage::CopyCheckpointRequest, storage::SuspectDamageMessage, rpc::ReserveMemoryRequest,
+      RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest,
+      LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
+      ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   return samples;
 }

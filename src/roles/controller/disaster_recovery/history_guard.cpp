@@ -28,6 +28,11 @@ HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher
     : context_(context), publisher_(publisher), tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(monitor_nodes());
   tasks_.spawn(inform_superseded_coordinators());
+  tasks_.spawn(report_forks());
+}
+
+void HistoryGuard::add_handlers(rpc::Service& service) {
+  service.add_handler(this, &HistoryGuard::handle_report_fork);
 }
 
 Status HistoryGuard::check_node(const NodeReport& report) const {
@@ -63,7 +68,7 @@ void HistoryGuard::reconcile_nodes() {
   const IncarnationId id = context_.store.get_state().history.lineage.get_id();
   // An operator who begins an incarnation abandons what only the stopped nodes have seen.
   const bool has_operator_decided = std::exchange(incarnation_id_, id) != id;
-  if (has_operator_decided) refusing_coordinator_.reset();
+  if (has_operator_decided) examined_node_.reset();
   std::vector<NodeId> nodes;
   for (const auto& [node, record] : context_.registry.get_records()) {
     if (!check_node(record.report).is_ok() ||
@@ -82,8 +87,8 @@ const NodeReport* HistoryGuard::find_later_node() const {
   for (const auto& [node, record] : context_.registry.get_records()) {
     if (is_later_node(record.report)) return &record.report;
   }
-  const bool is_later = refusing_coordinator_ && is_later_node(*refusing_coordinator_);
-  return is_later ? &*refusing_coordinator_ : nullptr;
+  const bool is_later = examined_node_ && is_later_node(*examined_node_);
+  return is_later ? &*examined_node_ : nullptr;
 }
 
 bool HistoryGuard::has_history_forked(const NodeReport& later_node) const {
@@ -163,12 +168,39 @@ Task<bool> HistoryGuard::inform_coordinator(NodeInfo node, RegisterValue value) 
   const bool is_refused =
       reply.is_ok() ? !reply->is_granted : reply.has_error(ErrorCode::history_diverged);
   if (!is_refused) co_return reply.is_ok();
-  auto describe = context_.transport.call({node.address, kNodeService}, DescribeNodeRequest{});
-  const Result<DescribeNodeReply> description = co_await describe.get_result(kInformInterval);
-  if (description.is_ok() && is_later_node(description->report)) {
-    refusing_coordinator_ = description->report;
-  }
+  co_await examine_node(node.address);
   co_return reply.is_ok();
+}
+
+Task<> HistoryGuard::report_forks() {
+  while (true) {
+    co_await sleep_for(kInformInterval);
+    const std::vector<Address>& nodes = context_.store.get_state().conflicting_coordinators;
+    if (nodes.empty()) continue;
+    const Result<DescribeNodeReply> description = co_await describe_node(nodes.front());
+    if (!description.is_ok() || !description->view.has_value()) continue;
+    auto call = context_.transport.call({description->view->controller, kControllerService},
+                                        ReportForkRequest{context_.node.address});
+    // The next iteration repeats a report that fails.
+    static_cast<void>(co_await call.get_result(kInformInterval));
+  }
+}
+
+Task<Result<rpc::Empty>> HistoryGuard::handle_report_fork(ReportForkRequest request) {
+  co_await examine_node(request.node);
+  co_return rpc::Empty{};
+}
+
+Task<Result<DescribeNodeReply>> HistoryGuard::describe_node(Address address) {
+  auto call = context_.transport.call({address, kNodeService}, DescribeNodeRequest{});
+  co_return co_await call.get_result(kInformInterval);
+}
+
+Task<> HistoryGuard::examine_node(Address address) {
+  const Result<DescribeNodeReply> description = co_await describe_node(address);
+  if (description.is_ok() && is_later_node(description->report)) {
+    examined_node_ = description->report;
+  }
 }
 
 }  // namespace cirrus::controller

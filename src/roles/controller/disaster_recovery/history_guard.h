@@ -3,8 +3,10 @@
 #include <optional>
 #include <set>
 
+#include "protocol/fork_messages.h"
 #include "roles/controller/controller_context.h"
 #include "roles/controller/view_publisher.h"
+#include "rpc/service.h"
 
 namespace cirrus::controller {
 
@@ -17,6 +19,8 @@ namespace cirrus::controller {
 class HistoryGuard {
  public:
   HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher);
+
+  void add_handlers(rpc::Service& service);
 
   // Fails with history_diverged if the published view excludes the node for good, and with
   // unavailable if only the claimed value excludes it.
@@ -45,13 +49,18 @@ class HistoryGuard {
   Task<> monitor_nodes();
   Task<> inform_superseded_coordinators();
   Task<bool> inform_coordinator(NodeInfo node, RegisterValue value);
+  // Otherwise the history whose nodes never register with this controller would serve on.
+  Task<> report_forks();
+  Task<Result<rpc::Empty>> handle_report_fork(ReportForkRequest request);
+  Task<Result<DescribeNodeReply>> describe_node(Address address);
+  Task<> examine_node(Address address);
   bool is_later_node(const NodeReport& report) const;
 
   ControllerContext context_;
   const ViewPublisher& publisher_;
   IncarnationId incarnation_id_ = 0;  // Of the register, at the last reconcile_nodes().
-  // Of the last coordinator that has refused the register's value, although it has not registered.
-  std::optional<NodeReport> refusing_coordinator_;
+  // Of the last later node that examine_node() has found. It need not have registered.
+  std::optional<NodeReport> examined_node_;
   // They are informed even if they have been replaced since, because they may run another history.
   std::set<NodeInfo> unregistered_members_;
   TaskGroup tasks_;
