@@ -15,8 +15,13 @@ acknowledged the lost commit was still running.
 **Who has kept running.** Having a view was the old test, but a surviving controller sends its last view to restarted nodes. The view now says whether
 its generation had ended. Likewise a new machine counted as a restarted zone once it had recorded a generation; the generation at its start counts now.
 
-**After `force-coordinators`** a sole log still decides, as an unproven recovery. The first version waited there too, which broke the released
-procedure for two lost machines of three, and 19 tests. The operator has accepted a loss, and a log that returns with later records keeps them.
+**After `force-coordinators`** a sole log decides, as an unproven recovery, only if the command could reach none of the others
+(`LogGroup::abandoned_replicas`). The operator has accepted that loss, and a log that returns with later records keeps them.
+
+| Rule | Result |
+|---|---|
+| Always wait for a second log | It broke the released procedure for two lost machines of three, and 19 tests. `recover --accept-data-loss` would then accept the same log. |
+| Any pending incarnation waives the second log | Too wide: it gave up a log that had answered the command, and failed before the fence. |
 
 **The fault.** The simulator cannot copy a process. `MemorySnapshot` restores the disk, and clears `has_restarted` in the fence replies. It is a
 script, because unrelated faults could remove every witness, after which a loss is permitted. 150 seeds of `resumed_log` and 300 ordinary ones passed.

@@ -13,6 +13,6 @@ a generation whose logs existed nowhere. One coordinator with a slightly later s
 neither adopt nor accept a forked value. A node whose history extends the register's still stops the recovery. `force-coordinators` skips a state
 that all its log nodes deny, and records that, so that the nodes that know it stop no recovery.
 
-**Tests.** `SingleHistory.NodeOfAnAbandonedHistoryIsRefused` and `ForcedChangeSkipsAStateThatAllItsLogsDeny`.
+**Tests.** `SingleHistory.NodeOfAnAbandonedHistoryIsRefused` and `LaterCoordinatorSnapshot.*`. [Incarnations](../incarnations.md) have since replaced this fix.
 
 **Cost.** The refused node exits with its directory intact. The register and one reply have new fields.

@@ -4,9 +4,8 @@
 - **Symptom:** One log node ran while the others were restored from snapshots, and was then wiped. `status` advised `force-coordinators`, which exited 0 and kept
   the later state, whose logs no longer existed. Only a second restore kept the snapshots' commits.
 - **Cause:** The command skips a state if all its log nodes deny their logs. A wiped node has another id, and denied nothing.
-- **Status:** Open. Two versions of a fix were tried, and the fix is reverted. The remedy is to stop every node and restore the snapshots again.
-- **Tests:** `RestoreKnownIssue.ForcedChangeKeepsTheLaterStateIfItsLastLogNodeWasWiped` and `RestoreKnownIssue.ForcedChangeKeepsTheLaterStateIfItsNewLogNodesWereWiped`
-  show it, as expected failures.
+- **Status:** Fixed by [restore marks](../incarnations.md): `force-coordinators` on a marked node reads no unmarked disk. The attempts below preceded them.
+- **Tests:** `PartialRestore.MarksReturnToTheSnapshotsIfTheLastLaterLogNodeWasWiped` and `MarksReturnToTheSnapshotsIfTheNewLogNodesWereWiped`.
 
 ## Attempts
 
@@ -20,4 +19,4 @@ With the fix, all 50 commits of the snapshots were readable on nine processes, a
 return with acknowledged commits.
 
 A disk that was down during a generation equals a snapshot from before it, so the coordinators and logs cannot tell the two cases apart. A sound fix needs
-the state of every storage copy, or the operator's statement that snapshots were restored. Neither was tried.
+the state of every storage copy, or the operator's statement that snapshots were restored. The marks are that statement.

@@ -1,4 +1,4 @@
-"""Each script shows one issue of docs/known-issues.md on real processes.
+"""Each script shows one issue of docs/known-issues.md, or one limit of docs/guarantees.md.
 
 A script exits 1 while its bug exists, 0 once it is fixed, and 2 if its scenario could not run.
 """

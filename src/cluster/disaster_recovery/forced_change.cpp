@@ -40,7 +40,10 @@ Task<std::vector<NodeKnowledge>> survey_nodes(rpc::Transport& transport,
     }
     while (auto completion = co_await calls.read_next()) {
       NodeKnowledge& node = nodes.emplace_back(std::move(completion->key));
-      if (completion->result.is_ok()) node.published = std::move(completion->result->value);
+      if (Result<ReadPublishedValueReply>& reply = completion->result; reply.is_ok()) {
+        node.published = std::move(reply->value);
+        if (reply->has_opened_logs) node.logs = std::move(reply->logs);
+      }
       add_addresses(node.accepted.state.value);
       add_addresses(node.published);
     }
@@ -72,7 +75,7 @@ Task<Status> broadcast_vote(rpc::Transport& transport, VoteRequest request,
 
 Ballot choose_forced_ballot(rpc::Transport& transport, const std::vector<NodeKnowledge>& nodes) {
   uint64_t number = 0;
-  for (const auto& [accepted, published] : nodes) {
+  for (const auto& [accepted, published, logs] : nodes) {
     number = std::max(number, accepted.state.promise.number);
     if (published.has_value()) number = std::max(number, published->stamp.ballot);
   }
@@ -81,7 +84,7 @@ Ballot choose_forced_ballot(rpc::Transport& transport, const std::vector<NodeKno
 
 uint64_t find_last_epoch(const std::vector<NodeKnowledge>& nodes) {
   uint64_t epoch = 0;
-  for (const auto& [accepted, published] : nodes) {
+  for (const auto& [accepted, published, logs] : nodes) {
     if (accepted.state.value) epoch = std::max(epoch, accepted.state.value->membership.get_epoch());
     if (published) epoch = std::max(epoch, published->membership.get_epoch());
   }
@@ -100,7 +103,22 @@ void replace_membership(RegisterValue& value, const VoterSet& coordinators, uint
   value.state.replace_coordinators(coordinators);
 }
 
-void begin_incarnation(rpc::Transport& transport, ClusterState& state) {
+// The operator accepts the loss of the logs whose nodes are not among `nodes`, and of no other.
+void abandon_absent_logs(Generation& generation, const std::vector<NodeKnowledge>& nodes) {
+  for (LogGroup& group : generation.log_groups) {
+    group.abandoned_replicas.clear();
+    for (const RoleInstance& log : group.replicas) {
+      const auto has_log = [&](const NodeKnowledge& node) {
+        return node.accepted.node.id == log.node.id;
+      };
+      if (std::ranges::none_of(nodes, has_log)) group.abandoned_replicas.push_back(log.service);
+    }
+  }
+}
+
+void begin_incarnation(rpc::Transport& transport, ClusterState& state,
+                       const std::vector<NodeKnowledge>& nodes) {
+  if (!state.generations.empty()) abandon_absent_logs(state.generations.back(), nodes);
   state.history.lineage.begin_incarnation(draw_identifier(transport.get_runtime().get_random()),
                                           IncarnationCause::forced_coordinators);
   state.conflicting_coordinators.clear();
@@ -119,7 +137,7 @@ Task<Status> begin_epoch(rpc::Transport& transport, std::vector<NodeKnowledge> n
   CIRRUS_CO_RETURN_IF_ERROR(value);
   value->stamp = {request.ballot.number, 1};
   replace_membership(*value, coordinators, find_last_epoch(nodes) + 1);
-  begin_incarnation(transport, value->state);
+  begin_incarnation(transport, value->state, nodes);
   request.value = *std::move(value);
   request.is_forced = true;
   status = co_await broadcast_vote(transport, request, nodes);
@@ -155,11 +173,12 @@ Task<Status> change_coordinators(rpc::Transport& transport, std::vector<Address>
   RegisterClient client(transport, {}, {choose_forced_ballot(transport, *nodes), *value});
   Result<ClusterState> state = co_await client.claim();
   if (state.has_error(ErrorCode::ballot_superseded)) co_return state.get_error();
-  if (!state.is_ok() || !extends_published_values(state->history, *nodes)) {
+  if (!state.is_ok() || !extends_published_values(state->history, *nodes) ||
+      is_later_than_snapshots(*state, *nodes)) {
     co_return co_await begin_epoch(transport, *nodes, coordinators);
   }
   state->replace_coordinators(std::move(coordinators));
-  begin_incarnation(transport, *state);
+  begin_incarnation(transport, *state, *nodes);
   co_return co_await client.write(*std::move(state));
 }
 

@@ -13,7 +13,7 @@ namespace {
 // Newest first.
 std::vector<const RegisterValue*> list_values(const std::vector<NodeKnowledge>& nodes) {
   std::vector<const RegisterValue*> values;
-  for (const auto& [accepted, published] : nodes) {
+  for (const auto& [accepted, published, logs] : nodes) {
     if (accepted.state.value) values.push_back(&*accepted.state.value);
     if (published) values.push_back(&*published);
   }
@@ -87,14 +87,31 @@ bool extends_published_values(const History& history, const std::vector<NodeKnow
   });
 }
 
+bool is_later_than_snapshots(const ClusterState& state, const std::vector<NodeKnowledge>& nodes) {
+  if (!state.history.lineage.has_pending_restore() || state.generations.empty()) return false;
+  const auto may_exist = [&](const RoleInstance& log) {
+    return std::ranges::any_of(nodes, [&](const NodeKnowledge& node) {
+      return node.accepted.node.id == log.node.id &&
+             (!node.logs || std::ranges::count(*node.logs, log.service) > 0);
+    });
+  };
+  return std::ranges::none_of(state.generations.back().log_groups, [&](const LogGroup& group) {
+    return std::ranges::any_of(group.replicas, may_exist);
+  });
+}
+
 Result<RegisterValue> choose_forced_value(const std::vector<NodeKnowledge>& nodes) {
   const std::vector<const RegisterValue*> values = list_values(nodes);
   CIRRUS_RETURN_IF_ERROR(check_single_instance(values));
   CIRRUS_RETURN_IF_ERROR(check_single_history(nodes));
   // An earlier forced change may have put a stale state first.
-  const auto current = std::ranges::find_if(values, [&](const RegisterValue* value) {
+  const auto is_current = [&](const RegisterValue* value) {
     return extends_published_values(value->state.history, nodes);
+  };
+  auto current = std::ranges::find_if(values, [&](const RegisterValue* value) {
+    return is_current(value) && !is_later_than_snapshots(value->state, nodes);
   });
+  if (current == values.end()) current = std::ranges::find_if(values, is_current);
   if (current == values.end()) {
     return make_error(ErrorCode::unavailable,
                       "no running node holds a cluster state; name a node that has its old disk");

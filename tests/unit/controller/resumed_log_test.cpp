@@ -1,3 +1,4 @@
+#include "cluster/register/register_client.h"
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
 #include "rpc/service.h"
@@ -190,6 +191,30 @@ TEST_F(ResumedLogMachine, OneLogDoesNotDecideWithoutAProcessOfAnotherZone) {
 
   (*std::ranges::find(logs, false, &Process::is_running))->restart();
   EXPECT_LT(run_transactions(1s), 5s);
+  check_acknowledged_commits();
+}
+
+// The operator has accepted the loss of the third log, but not of the second one.
+TEST_F(ResumedLogMachine, OneLogDoesNotDecideForALogThatTheForcedChangeHasReached) {
+  start_three_zones();
+  const ProcessList survivors = cluster->get_machine(*logs[0]).nodes;
+  for (Process* node : get_other_nodes(survivors)) node->crash();
+  logs[1]->restart();
+  get_world().run_for(5s);
+  const std::vector<Address> addresses{survivors[0]->get_address()};
+  ASSERT_TRUE(
+      cluster->run(force_coordinators(cluster->get_transport(), addresses, addresses)).is_ok());
+  logs[1]->crash();
+  for (int index = 0; index < 2; ++index) {
+    cluster->add_machine({kStatelessOnly, kLogOnly, kStorageOnly});
+  }
+  get_world().run_for(60s);
+  EXPECT_EQ(recovery_count, 0);
+  EXPECT_TRUE(has_problem("may have resumed from a snapshot"));
+
+  logs[1]->restart();
+  get_world().run_for(60s);
+  EXPECT_TRUE(fetch_status().is_available);
   check_acknowledged_commits();
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/register/register_quorum.h"
 #include "cluster/status/stop_conditions.h"
 #include "roles/coordinator/coordinator.h"
+#include "unit/controller/restore_plan.h"
 #include "unit/controller/single_history_fixture.h"
 
 namespace cirrus::simulator {
@@ -133,6 +134,48 @@ TEST_F(SingleHistory, OnlyACommandBeginsAnIncarnation) {
   EXPECT_EQ(incarnation.cause, IncarnationCause::forced_coordinators);
   EXPECT_GT(incarnation.fork_version, restarted.timelines.back().start_version);
   check_acknowledged_commits();
+}
+
+class LaterCoordinatorSnapshot : public SingleHistory {
+ protected:
+  static constexpr IncarnationId kRestoreId = 1;
+
+  // The snapshot of the first coordinator has a generation whose logs no snapshot holds.
+  void SetUp() override {
+    SingleHistory::SetUp();
+    run_transactions(2s);
+    take_snapshots(cluster->get_nodes());
+    cause_recoveries(1);
+    take_snapshots({coordinators[0]});
+  }
+
+  void expect_forced_change_returns_to_the_snapshots() {
+    ASSERT_FALSE(fetch_status().is_available);
+    EXPECT_TRUE(has_problem("stop their nodes and run `cirruskv force-coordinators`"));
+    coordinators[0]->crash();
+    ASSERT_TRUE(force_change({coordinators[1], coordinators[2]}).is_ok());
+    get_world().run_for(30s);
+    ASSERT_TRUE(accept_restore_plan(*cluster, {coordinators[1], coordinators[2]}).is_ok());
+    coordinators[0]->restart();
+    get_world().run_for(30s);
+    EXPECT_TRUE(cluster->is_fenced(*coordinators[0]));
+    EXPECT_TRUE(fetch_status().is_fully_replicated);
+    cluster->reopen_database();
+    check_acknowledged_commits();
+  }
+};
+
+TEST_F(LaterCoordinatorSnapshot, ForcedChangeSkipsAMarkedStateWithoutLogs) {
+  restore_snapshots(kRestoreId);
+  expect_forced_change_returns_to_the_snapshots();
+}
+
+// The other coordinators adopt the later state before they have a mark.
+TEST_F(LaterCoordinatorSnapshot, ForcedChangeSkipsAStateThatWasAdoptedBeforeTheMarks) {
+  restore_snapshots();
+  take_snapshots(cluster->get_nodes());
+  restore_snapshots(kRestoreId);
+  expect_forced_change_returns_to_the_snapshots();
 }
 
 }  // namespace

@@ -41,7 +41,9 @@ LogFence::LogFence(const ControllerContext& context, const Generation& generatio
     groups_.emplace_back();
     for (const RoleInstance& log : group.replicas) {
       groups_.back().push_back(
-          {.instance = log, .has_failed_as_source = source_failures.has_failed(log.service)});
+          {.instance = log,
+           .has_failed_as_source = source_failures.has_failed(log.service),
+           .is_abandoned = std::ranges::count(group.abandoned_replicas, log.service) > 0});
     }
   }
   for (FencedGroup& group : groups_) {
@@ -58,7 +60,7 @@ Result<RecoveryPoint> LogFence::choose_point(const RecoveryConditions& condition
     for (FencedReplica& replica : group) {
       replica.has_hung_disk = context_.registry.has_hung_disk(replica.instance.node.id);
     }
-    mark_unconfirmed_replica(group, evidence, conditions.is_incarnation_pending);
+    mark_unconfirmed_replica(group, evidence);
   }
   Result<RecoveryPoint> point = choose_recovery_point(groups, conditions);
   if (!point.is_ok()) return point;

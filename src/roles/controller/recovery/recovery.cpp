@@ -279,8 +279,7 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
       .known_committed_version = get_known_committed_version(is_loss_accepted),
       .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
       .may_use_minority = is_loss_accepted,
-      .applied_versions = find_applied_versions(context_),
-      .is_incarnation_pending = lineage.is_pending()};
+      .applied_versions = find_applied_versions(context_)};
   if (is_force_requested()) {
     conditions.may_omit_groups = find_acceptance()->second.request.may_omit_log_groups;
   } else {

@@ -86,7 +86,8 @@ Error make_wait_error(std::string_view missing_logs, const FencedGroup& group,
   const std::string_view restore_advice =
       !has_any_log && std::ranges::all_of(group, lacks_log)
           ? "if only these nodes were restored from snapshots, stop every node, restore them all "
-            "and run `cirruskv mark-restored`; otherwise "
+            "and run `cirruskv mark-restored`; if some marked snapshots are later than these, stop "
+            "their nodes and run `cirruskv force-coordinators`; otherwise "
           : "";
   return make_error(ErrorCode::unavailable,
                     "{} ({}); {}start the nodes with their current disks, or if those are lost for "
@@ -274,17 +275,17 @@ bool lacks_witness(const FencedGroup& group, const ZoneEvidence& evidence) {
          evidence.witness_zones.size() == evidence.witness_zones.count(replica->instance.node.zone);
 }
 
-void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence,
-                              bool is_incarnation_pending) {
+void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence) {
   if (!lacks_witness(group, evidence)) return;
   const auto is_peer_zone = [&](const std::string& zone) {
     return std::ranges::any_of(group, [&](const FencedReplica& peer) {
       return !is_continuous(peer) && peer.instance.node.zone == zone;
     });
   };
-  const bool is_confirmed =
-      (is_incarnation_pending || std::ranges::count_if(group, is_intact) > 1) &&
-      std::ranges::all_of(evidence.restarted_zones, is_peer_zone);
+  const bool are_peers_abandoned = std::ranges::all_of(
+      group, [](const FencedReplica& peer) { return is_continuous(peer) || peer.is_abandoned; });
+  const bool is_confirmed = (are_peers_abandoned || std::ranges::count_if(group, is_intact) > 1) &&
+                            std::ranges::all_of(evidence.restarted_zones, is_peer_zone);
   std::ranges::find_if(group, is_continuous)->may_have_resumed = !is_confirmed;
 }
 

@@ -25,6 +25,7 @@ struct FencedReplica {
   // Whether the log's machine may have resumed from a snapshot of its memory. Its process cannot
   // tell.
   bool may_have_resumed = false;
+  bool is_abandoned = false;  // See LogGroup::abandoned_replicas.
 };
 
 using FencedGroup = std::vector<FencedReplica>;
@@ -46,9 +47,8 @@ bool lacks_witness(const FencedGroup& group, const ZoneEvidence& evidence);
 //
 // - A process of another zone has kept running, and so reports any later commit that it has seen.
 // - A second replica has answered undamaged, and only zones of the other replicas have restarted.
-//   With `is_incarnation_pending`, the operator's acceptance of a loss replaces that answer.
-void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence,
-                              bool is_incarnation_pending = false);
+//   That answer is not required if an operator has abandoned all other replicas.
+void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence);
 
 struct RecoveryConditions {
   // A version that is known to be committed: at least the generation's start version.
@@ -64,9 +64,6 @@ struct RecoveryConditions {
   bool may_omit_groups = false;
   // By group index, the last version that the group has delivered to a storage node.
   std::map<size_t, Version> applied_versions;
-  // Whether an operator has begun an incarnation, as with `force-coordinators`, that has no
-  // generation yet.
-  bool is_incarnation_pending = false;
 };
 
 struct RecoveryPoint {
