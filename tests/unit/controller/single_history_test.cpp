@@ -151,7 +151,12 @@ class LaterCoordinatorSnapshot : public SingleHistory {
 
   void expect_forced_change_returns_to_the_snapshots() {
     ASSERT_FALSE(fetch_status().is_available);
-    EXPECT_TRUE(has_problem("stop their nodes and run `cirruskv force-coordinators`"));
+    const Status refusal = accept_restore_plan(*cluster, coordinators);
+    ASSERT_FALSE(refusal.is_ok());
+    const std::string& message = refusal.get_error().message;
+    EXPECT_TRUE(message.find("stop their nodes and run `cirruskv force-coordinators`") !=
+                std::string::npos)
+        << message;
     coordinators[0]->crash();
     ASSERT_TRUE(force_change({coordinators[1], coordinators[2]}).is_ok());
     get_world().run_for(30s);
