@@ -186,6 +186,11 @@ struct RemovedFields {
   CIRRUS_FIELDS((4, published_history_of_vote), (5, rejected_timelines), (9, published_history),
                 (14, conflicting_nodes), (24, accepted_losses), (47, must_check_forecast));
 };
+// Clients of 0.3.0 find the same loss in their view.
+struct RemovedReadVersionFields {
+  std::optional<Version> accepted_loss_version;
+  CIRRUS_FIELDS((4, accepted_loss_version));
+};
 constexpr std::string_view kRemovedMessages[] = {
     "controller.forecast_salvage",        "controller.forecast_salvage.reply",
     "controller.recover_from_fewer_logs", "controller.recover_from_fewer_logs.reply",
@@ -198,7 +203,8 @@ bool is_subset(BytesView pinned, BytesView current) {
   const auto pinned_fields = split_fields(pinned);
   auto current_fields = split_fields(current);
   if (!pinned_fields.has_value() || !current_fields.has_value()) return false;
-  static const Bytes kRemovedSample = encode_sample<RemovedFields>();
+  static const Bytes kRemovedSample =
+      encode_sample<RemovedFields>() + encode_sample<RemovedReadVersionFields>();
   current_fields->merge(split_fields(kRemovedSample).value());
   for (const auto& [key, value] : *pinned_fields) {
     auto [candidate, end] = current_fields->equal_range(key);
