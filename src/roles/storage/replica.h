@@ -20,7 +20,7 @@ class Replica {
           FormerCopyService& former_copies);
 
   // Returns data_corrupt, the error of a failed write, or, once the copy is stranded,
-  // stream_trimmed or history_diverged.
+  // stream_trimmed, history_diverged or operation_cancelled.
   Task<Error> wait_for_failure() { return state_.termination.wait_for_failure(); }
 
   void request_durability(Version version) { state_.versions.request_durability(version); }
@@ -28,6 +28,11 @@ class Replica {
   // Stops following the stream, and fails once the committed versions are durable.
   void strand(std::string reason) {
     state_.termination.strand({ErrorCode::history_diverged, std::move(reason)});
+  }
+
+  // Like strand(), for a node that has left its team. The error is operation_cancelled.
+  void stop_following() {
+    state_.termination.strand({ErrorCode::operation_cancelled, "the node has left its team"});
   }
 
   HistoryPoint get_committed_point() const {

@@ -57,7 +57,7 @@ Task<> ReplicaHost::serve_until_failure() {
 
 Task<> ReplicaHost::stop_following() {
   while (is_open()) {
-    replica_->strand("the node has left its team");
+    replica_->stop_following();
     co_await handle_next_failure();
   }
 }
@@ -90,7 +90,11 @@ Task<> ReplicaHost::handle_next_failure() {
   CopyDescription description = replica_->describe_copy();
   close_replica();
 
-  if (is_diverged || error.code == ErrorCode::stream_trimmed) {
+  if (error.code == ErrorCode::operation_cancelled) {
+    // Like a diverged copy, it must not retry the logs of the team.
+    lifecycle_.record_stale_copy(ErrorCode::history_diverged, std::move(description));
+    context_.runtime.log(Severity::info, "storage_stopped", "{}", error.message);
+  } else if (is_diverged || error.code == ErrorCode::stream_trimmed) {
     lifecycle_.record_stale_copy(error.code, std::move(description));
     context_.runtime.log(Severity::warning, is_diverged ? "storage_diverged" : "storage_trimmed",
                          "{}", error.to_string());
