@@ -21,7 +21,7 @@ otherwise. Paths are below `src/`.
 |---|---|---|
 | 920015695 at a790f43 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
 | 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
-| 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants a credit that ignores the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
+| 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants its base credit before it knows the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
 
 ## Fixes that no independent model has tried to break
 
@@ -97,12 +97,3 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
 | | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
 | | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. LeakSanitizer reports leaks when opens race the stop (seen). |
-
-## Omissions of `status`
-
-- Without a controller, it lists only the nodes that the view names, so it omits storage nodes and spares. Every node watches the election, so the
-  coordinators could list the addresses of their watchers.
-- "Recovering for" counts from the start of the current controller, and a blocked controller resigns every 20 s. `ControllerHost` could pass the
-  time at which its node last saw a commit.
-- `available` rests on one request to one random read version proxy, with a timeout of 1 s. That probably explains a report of unavailability
-  under load. It should ask several, and wait longer while the controller reports no recovery.

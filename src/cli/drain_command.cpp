@@ -73,7 +73,7 @@ Task<Result<std::vector<NodeInfo>>> find_nodes(ClusterSession& session, const Dr
 Result<std::string> describe_blockers(const ClusterStatus& status, const DrainTargets& targets,
                                       uint64_t configuration_version,
                                       std::vector<NodeInfo>& nodes) {
-  if (!status.is_available || !status.controller ||
+  if (!status.is_available || !status.controller || status.is_recovering() ||
       status.view->state.configuration.version < configuration_version) {
     return std::string("  the cluster to be available\n");
   }

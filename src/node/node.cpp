@@ -306,6 +306,9 @@ class Node {
     report.committed_point = witness_.get_committed_point();
     report.has_seen_running_generation = witness_.has_seen_running_generation();
     report.boot_generation = boot_generation_;
+    if (controller_host_.has_value()) {
+      report.unfinished_recovery = controller_host_->find_unfinished_recovery();
+    }
     report.software_version = get_software_version();
     report.lacks_metadata = metadata_.get_position() == 0;
     if (speed_.has_value()) report.probe_times = speed_->get_probe_times();

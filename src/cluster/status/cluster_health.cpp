@@ -46,7 +46,7 @@ class HealthAssessment {
     status_.is_available = probe_status.is_ok();
     // Only a read version shows that the view is not that of a deposed controller.
     status_.is_fully_replicated = status_.controller && status_.view && probe_status.is_ok();
-    if (status_.controller && status_.controller->recovery.phase != RecoveryPhase::complete) {
+    if (status_.is_recovering()) {
       report_recovery(status_.controller->recovery);
     } else if (!probe_status.is_ok()) {
       add_problem("No read version can be obtained: {}", probe_status.get_error().to_string());
@@ -79,8 +79,27 @@ class HealthAssessment {
     return entry == live_nodes_.end() ? nullptr : &entry->second->report;
   }
 
+  // A read version shows only that the sequencer and one log group run.
+  bool are_transaction_roles_running() const {
+    const auto is_running = [this](const RoleInstance& instance) {
+      const NodeReport* report = find_live_report(instance.node.id);
+      return report != nullptr && std::ranges::any_of(report->roles, [&](const RoleHealth& role) {
+               return role.service == instance.service && !role.failure && !role.has_restarted;
+             });
+    };
+    const TransactionRoles& roles = status_.view->transaction_roles;
+    return std::ranges::all_of(roles.commit_proxies, is_running) &&
+           std::ranges::all_of(roles.resolvers, is_running) &&
+           std::ranges::all_of(status_.view->get_generation().log_groups,
+                               [&](const LogGroup& group) {
+                                 return std::ranges::all_of(group.replicas, is_running);
+                               });
+  }
+
+  // The generation commits until the recovery has claimed the register and fences the logs.
   void report_recovery(const RecoveryStatus& recovery) {
-    status_.is_available = false;
+    status_.is_available &=
+        recovery.phase == RecoveryPhase::claim && status_.view && are_transaction_roles_running();
     status_.is_fully_replicated = false;
     add_problem("Recovering for {:.1f} s because {}. Phase {} of attempt {} is waiting for {}",
                 to_seconds(recovery.duration), recovery.reason, get_phase_name(recovery.phase),

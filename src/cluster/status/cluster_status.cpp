@@ -4,9 +4,11 @@
 #include <map>
 #include <set>
 
+#include "cluster/call_set.h"
 #include "cluster/register/controller_discovery.h"
 #include "cluster/status/cluster_health.h"
 #include "cluster/status/excluded_nodes.h"
+#include "protocol/coordinator_messages.h"
 #include "protocol/proxy_messages.h"
 #include "runtime/combinators.h"
 
@@ -14,6 +16,12 @@ namespace cirrus {
 namespace {
 
 using NodeMap = std::map<NodeId, ObservedNode>;
+
+// A client moves to another proxy if one fails, so the silence of one proxy is no outage.
+constexpr size_t kMaxProbedProxyCount = 3;
+// A controller recovers from a stall within this many request timeouts. Until it does, a late read
+// version means load.
+constexpr int kProbeTimeoutFactor = 3;
 
 void adopt_controller_status(ControllerStatus controller, ClusterStatus& status, NodeMap& nodes) {
   for (NodeStatus& node : std::exchange(controller.nodes, {})) {
@@ -66,6 +74,7 @@ class StatusCollector {
       co_await describe_nodes(options_.known_addresses);
     }
     if (!status_.view) co_await describe_nodes(list_first_addresses());
+    if (!status_.controller) co_await describe_watchers();
     add_referenced_nodes(status_, nodes_);
     if (options_.include_metrics || !status_.controller)
       co_await describe_nodes(list_node_addresses());
@@ -77,8 +86,14 @@ class StatusCollector {
     status_.nodes = sort_by_address(std::move(nodes_));
     assess_health(status_, probe_status);
     std::ranges::copy(exclusions, std::back_inserter(status_.problems));
+    is_inconsistent_ = status_.controller && status_.is_recovering() == probe_status.is_ok() &&
+                       !probe_status.has_error(ErrorCode::timed_out);
     co_return std::move(status_);
   }
+
+  // Whether the probe has contradicted the controller's earlier answer, as it does if a recovery
+  // begins or ends, or a proxy moves, between the two.
+  bool is_inconsistent() const { return is_inconsistent_; }
 
  private:
   // A connection from before a peer's restart fails on its first use.
@@ -115,6 +130,26 @@ class StatusCollector {
       if (node.is_alive || !status_.controller) addresses.push_back(node.report.node.address);
     }
     return addresses;
+  }
+
+  // The view names neither storage nodes nor spares. Any reachable coordinator knows them.
+  Task<> describe_watchers() {
+    std::vector<Address> coordinators = discovery_.get_cluster_file().coordinators;
+    if (status_.view) {
+      std::ranges::copy(status_.view->state.get_coordinator_addresses(),
+                        std::back_inserter(coordinators));
+    }
+    TaskGroup requests(transport_.get_runtime().get_scheduler());
+    for (const Address& address : std::set(coordinators.begin(), coordinators.end())) {
+      requests.spawn(describe_watchers_of(address));
+    }
+    co_await requests.join();
+  }
+
+  Task<> describe_watchers_of(Address coordinator) {
+    Result<ListWatchersReply> reply =
+        co_await send_request({coordinator, kCoordinatorService}, ListWatchersRequest{});
+    if (reply.is_ok()) co_await describe_nodes(std::move(reply->addresses));
   }
 
   Task<> describe_nodes(std::vector<Address> addresses) {
@@ -157,11 +192,28 @@ class StatusCollector {
     if (!status_.view || status_.view->read_version_proxies.empty()) {
       co_return make_error(ErrorCode::unavailable, "no read version proxy is known");
     }
-    const RoleInstance& proxy =
-        transport_.get_runtime().get_random().draw_element(status_.view->read_version_proxies);
-    const Result<ReadVersionReply> reply =
-        co_await send_request(proxy.get_endpoint(), ReadVersionRequest{});
-    co_return reply.to_status();
+    const bool is_service_expected = status_.controller && !status_.is_recovering();
+    CallSet<rpc::Endpoint, ReadVersionReply> calls(
+        transport_.get_runtime(),
+        (is_service_expected ? kProbeTimeoutFactor : 1) * options_.request_timeout);
+    const std::vector<RoleInstance>& proxies = status_.view->read_version_proxies;
+    const size_t first_index = transport_.get_runtime().get_random().draw_below(proxies.size());
+    for (size_t offset = 0; offset < std::min(proxies.size(), kMaxProbedProxyCount); ++offset) {
+      const rpc::Endpoint proxy = proxies[(first_index + offset) % proxies.size()].get_endpoint();
+      calls.add(proxy, transport_.call(proxy, ReadVersionRequest{}));
+    }
+    Status status;
+    std::set<Address> retried_addresses;
+    while (const auto completion = co_await calls.read_next()) {
+      const auto& [proxy, reply] = *completion;
+      status = reply.to_status();
+      if (status.is_ok()) break;
+      if (status.has_error(ErrorCode::connection_failed) &&
+          retried_addresses.insert(proxy.address).second) {
+        calls.add(proxy, transport_.call(proxy, ReadVersionRequest{}));
+      }
+    }
+    co_return status;
   }
 
   Task<> describe_load() {
@@ -185,6 +237,7 @@ class StatusCollector {
   NodeMap nodes_;
   std::set<Address> described_addresses_;
   std::set<Address> roleless_addresses_;  // Of processes that are fenced, or are still starting.
+  bool is_inconsistent_ = false;
 };
 
 bool is_role_active(const ClusterStatus& status, const NodeReport& report, const RoleHealth& role) {
@@ -216,8 +269,11 @@ const ObservedNode* ClusterStatus::find_node(NodeId node) const {
 
 Task<ClusterStatus> fetch_cluster_status(rpc::Transport& transport, ClusterFile cluster_file,
                                          StatusOptions options) {
-  StatusCollector collector(transport, std::move(cluster_file), std::move(options));
-  co_return co_await collector.collect_status();
+  for (bool is_retry = false;; is_retry = true) {
+    StatusCollector collector(transport, cluster_file, options);
+    ClusterStatus status = co_await collector.collect_status();
+    if (is_retry || !collector.is_inconsistent()) co_return status;
+  }
 }
 
 ClusterStatus assess_controller_status(ControllerStatus controller) {
@@ -227,6 +283,7 @@ ClusterStatus assess_controller_status(ControllerStatus controller) {
   add_referenced_nodes(status, nodes);
   status.nodes = sort_by_address(std::move(nodes));
   assess_health(status, Status());
+  status.is_available &= !status.is_recovering();
   return status;
 }
 

@@ -116,7 +116,7 @@ bool can_inspect_disk(const ClusterStatus& status, NodeId node) {
 
 std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node) {
   // The read version shows that the view is current, and the position that the teams are.
-  if (!status.controller || !status.view || !status.is_available ||
+  if (!status.controller || !status.view || !status.is_available || status.is_recovering() ||
       status.controller->metadata_position < status.view->get_generation().start_version) {
     return {"the cluster is unavailable"};
   }
