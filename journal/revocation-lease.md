@@ -28,7 +28,8 @@ Each node with TLS lists its data directory once a second. With different node c
 Wiped nodes at a majority of the coordinators' addresses renew the lease with empty lists; `create` depends on that. A node accepts its own credential, because it is revoked with it.
 
 `abandoned_generation_accepts_revoked_credential` remains. Its node has the only coordinator and the only log, and no informed process runs when it resumes,
-so [nothing can fence it](bugs/bug-isolated-nodes-miss-forced-change.md).
+so [nothing can fence it](bugs/bug-isolated-nodes-miss-forced-change.md), and incarnations do not change that.
+`test_superseded_generation.py` checks the other half: one contact with the new incarnation ends that generation, also across a restart.
 
 ## Tests
 

@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import BUILD_DIRECTORY, find_free_ports, wait_until
+from harness import BUILD_DIRECTORY, REPOSITORY, find_free_ports, wait_until
 
 CONSUMER = Path(__file__).with_name("consumer")
 
@@ -149,3 +149,24 @@ def test_service_command_starts_a_secure_node(package_root, tmp_path):
         finally:
             server.terminate()
     assert server.returncode == 0
+
+
+def test_package_installation_waits_for_the_package_lock(tmp_path):
+    """The commands in `tmp_path` replace those of the system; the first `apt-get` finds a lock."""
+    calls = tmp_path / "calls"
+    commands = {
+        "apt-get": f'echo "$2" >> {calls}; [ $(wc -l < {calls}) -gt 1 ] && exit 0\n'
+        "echo 'E: Could not get lock /var/lib/apt/lists/lock' >&2; exit 100",
+        "sleep": "",
+        "sudo": 'exec "$@"',
+    }
+    for name, script in commands.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    (tmp_path / "packages.txt").write_text("cirruskv-absent-package\n")
+    subprocess.run(
+        [REPOSITORY / "scripts" / "install-packages.sh", tmp_path / "packages.txt"],
+        env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"},
+        check=True,
+    )
+    assert calls.read_text().split() == ["update", "update", "install"]
