@@ -51,8 +51,6 @@ void CommitQueue::add_transaction(TransactionPointer transaction) {
     policy.shed_after_backlog(std::move(transaction));
   } else {
     CIRRUS_PROBE("the commit queue is full");
-    policy.get_credits().record_refusal(request.tenant, transaction->work_bytes,
-                                        transaction->queue_time);
     shed_transaction(*transaction);
   }
   if (!was_ready && has_ready_transactions()) is_filled_.notify_all();

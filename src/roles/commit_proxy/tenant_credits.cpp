@@ -27,9 +27,6 @@ constexpr int kCycleLatencyCount = 2 * (1 + kPauseFactor);
 // do not lower a tenant's rate.
 constexpr Duration kBaseCreditLatency = 15ms;
 
-// The credit of a heavy tenant is at least the base divided by this.
-constexpr size_t kMinCreditDivisor = 16;
-
 size_t scale_bytes(size_t byte_count, Duration numerator, Duration denominator) {
   return static_cast<size_t>(static_cast<double>(byte_count) * numerator / denominator);
 }
@@ -37,25 +34,6 @@ size_t scale_bytes(size_t byte_count, Duration numerator, Duration denominator) 
 }  // namespace
 
 size_t TenantCredits::compute_credit(TenantId tenant, const Account& account, Instant now) const {
-  const size_t credit = compute_situation_credit(tenant, account, now);
-  if (!is_heavy(account)) return credit;
-  return std::min(credit, std::max(options_.base_credit_bytes / kMinCreditDivisor,
-                                   compute_applicable_bytes(tenant, account, now)));
-}
-
-// A credit also covers the commits and pauses, during which its work is not waiting at storage.
-size_t TenantCredits::compute_applicable_bytes(TenantId tenant, const Account& account,
-                                               Instant now) const {
-  const Duration pause = now < get_sharing_end(tenant)
-                             ? std::min(kPauseFactor * commit_latency_, kSharingDuration)
-                             : 0s;
-  return scale_bytes(account.recent_applied_bytes,
-                     commit_latency_ + pause + options_.max_storage_lag / 2,
-                     kDecayPeriod + (now - period_start_));
-}
-
-size_t TenantCredits::compute_situation_credit(TenantId tenant, const Account& account,
-                                               Instant now) const {
   const std::vector<Instant>& commit_times = account.unapplied_commit_times;
   const Duration lag =
       std::max(account.last_lag, commit_times.empty() ? 0s : now - commit_times.front());
@@ -92,12 +70,10 @@ bool TenantCredits::should_measure_lag(TenantId tenant, Instant now) const {
 
 bool TenantCredits::is_dominant(TenantId tenant, Instant now) const {
   const auto account = accounts_.find(tenant);
-  return account != accounts_.end() && now < get_sharing_end(tenant) && is_heavy(account->second);
-}
-
-bool TenantCredits::is_heavy(const Account& account) const {
-  return account.recent_arrived_bytes + account.charged_bytes > options_.base_credit_bytes / 2 &&
-         has_majority(account);
+  return account != accounts_.end() &&
+         account->second.recent_arrived_bytes + account->second.charged_bytes >
+             options_.base_credit_bytes / 2 &&
+         now < get_sharing_end(tenant) && has_majority(account->second);
 }
 
 void TenantCredits::record_arrival(TenantId tenant, size_t work_bytes, Instant now) {
@@ -111,11 +87,6 @@ void TenantCredits::record_arrival(TenantId tenant, size_t work_bytes, Instant n
     last_small_tenant_sharing_end_ = sharing_end_;
   }
   sharing_end_ = now + kSharingDuration;
-}
-
-void TenantCredits::record_refusal(TenantId tenant, size_t work_bytes, Instant now) {
-  decay_recent_work(now);
-  accounts_[tenant].recent_arrived_bytes += work_bytes;
 }
 
 void TenantCredits::record_commit_latency(Duration latency) {

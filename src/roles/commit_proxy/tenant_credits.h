@@ -25,9 +25,7 @@ struct Charge {
 //   | Beside others' small commits  | The work of those commits     | One cycle of a charge      |
 //   | Alone                         | The tenant's own applied work | A commit, half the max lag |
 //
-// Beyond `max_storage_lag` only the base remains, and it shrinks as the lag grows. The bases of all
-// proxies can still be seconds of a slow team's work, so a heavy tenant gets at most what storage
-// applies of its work in one cycle and half the max lag, or a small part of the base. The credit
+// Beyond `max_storage_lag` only the base remains, and it shrinks as the lag grows. The credit
 // depends on current measurements only, so a limit ends with its cause.
 //
 // The calls for each Charge are record_commit(), record_application() and refund_charge().
@@ -36,8 +34,6 @@ class TenantCredits {
   explicit TenantCredits(const CommitProxyOptions& options) : options_(options) {}
 
   void record_arrival(TenantId tenant, size_t work_bytes, Instant now);
-  // For a commit that a full queue has refused.
-  void record_refusal(TenantId tenant, size_t work_bytes, Instant now);
   void record_commit_latency(Duration latency);
 
   // Any remaining credit admits a commit of any size. If false, a refund is still to come.
@@ -79,9 +75,6 @@ class TenantCredits {
 
   void decay_recent_work(Instant now);
   size_t compute_credit(TenantId tenant, const Account& account, Instant now) const;
-  size_t compute_situation_credit(TenantId tenant, const Account& account, Instant now) const;
-  size_t compute_applicable_bytes(TenantId tenant, const Account& account, Instant now) const;
-  bool is_heavy(const Account& account) const;
   bool has_majority(const Account& account) const;
   size_t get_other_small_bytes(const Account& account) const;
 
