@@ -147,13 +147,17 @@ Task<Status> Recovery::write_waiting_requests() {
   co_return co_await store.write(store.begin_change());
 }
 
-// Ends the commits of the register's last generation. A fork goes to the register, so that the
-// cluster waits for an operator even if the node that has shown it stops.
+// Ends the commits of the register's last generation, and of the one in this node's view, which
+// differs if the claim has read the other history. A fork goes to the register, so that the cluster
+// waits for an operator even if the node that has shown it stops.
 Task<> Recovery::stop_generation() {
   std::optional<LogFence> fence;
   ClusterState state = context_.store.get_state();
   if (!state.generations.empty())
     fence.emplace(context_, state.generations.back(), source_failures_);
+  std::optional<LogFence> view_fence;
+  const std::shared_ptr<const ClusterView> view = context_.views.get();
+  if (view != nullptr) view_fence.emplace(context_, view->get_generation(), source_failures_);
   const NodeReport* node = history_guard_.find_later_node();
   if (state.conflicting_coordinators.empty() && history_guard_.has_history_forked(*node)) {
     state.conflicting_coordinators = {node->node.address};
