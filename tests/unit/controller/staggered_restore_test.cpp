@@ -62,6 +62,12 @@ class StaggeredRestore : public ClusterFixture {
         cluster->run(fetch_recovery_plan(*cluster, may_omit_log_groups));
     EXPECT_TRUE(plan.is_ok()) << plan.get_error().message;
     if (!plan.is_ok()) return 0;
+    // The only other loss is that of later commits, of which no restored node knows.
+    EXPECT_LE(
+        std::ranges::count_if(plan->losses, [](const auto& loss) { return loss.parts.empty(); }),
+        1);
+    for (const LossReport& loss : plan->losses)
+      EXPECT_EQ(loss.last_committed_version, std::nullopt);
     EXPECT_TRUE(
         cluster->run(accept_plan(*cluster, *plan, plan->losses, may_omit_log_groups)).is_ok())
         << plan->waiting_for;

@@ -264,6 +264,33 @@ TEST_F(ForcedRecovery, IncompleteTeamWithoutLogsIsAListedLoss) {
   expect_full_service();
 }
 
+TEST_F(ForcedRecovery, RestartingMembersReplaceTheListedOldCopy) {
+  start_cluster(3);
+  const ProcessList current_members = lose_logs_and_stop_current_members();
+  run_for(10s);
+  const RecoveryPlan first_plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+  std::vector<LossReport> later_commits = first_plan.losses;
+  ASSERT_EQ(std::erase_if(later_commits, [](const auto& loss) { return !loss.parts.empty(); }), 1);
+  EXPECT_FALSE(cluster->run(accept_plan(*cluster, first_plan, later_commits, true)).is_ok());
+  run_for(10s);
+  for (Process* node : current_members) node->restart();
+  run_for(10s);
+  EXPECT_FALSE(cluster->run(accept_plan(*cluster, first_plan, first_plan.losses, true)).is_ok());
+
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+  for (const LossReport& loss : plan.losses) {
+    EXPECT_TRUE(loss.removed_tenants.empty());
+    for (const LostRows& rows : loss.parts) {
+      EXPECT_EQ(std::ranges::count(current_members, rows.best_copy, &Process::get_address), 1);
+    }
+  }
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, plan, plan.losses, true))), "ok");
+  run_for(30s);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values(), make_values("new"));
+  expect_full_service();
+}
+
 TEST_F(ForcedRecovery, LossListsTheTenantsThatItRemoves) {
   start_cluster(3);
   const ProcessList logs = cluster->find_roles(RoleKind::log);

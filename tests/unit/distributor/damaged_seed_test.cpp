@@ -240,6 +240,56 @@ TEST_F(DamagedSeed, CopiesWithDisjointDamageSupplyAllRows) {
   expect_full_service();
 }
 
+// The rows are damaged before the logs are lost, and no read has found that.
+class UndetectedDamage : public DamagedSeed {
+ protected:
+  // Accepts each plan until the cluster serves. Returns the count of listed parts without a copy.
+  size_t recover_without_logs(size_t max_plan_count) {
+    replace_disks(cluster->find_roles(RoleKind::log));
+    size_t empty_part_count = 0;
+    for (size_t count = 0; count < max_plan_count && read_values() != make_values("old"); ++count) {
+      run_for(10s);
+      const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+      EXPECT_EQ(describe(cluster->run(accept_plan(*cluster, plan, plan.losses, true))), "ok");
+      for (const LossReport& loss : plan.losses) {
+        empty_part_count +=
+            std::ranges::count(loss.parts, std::optional<Address>(), &LostRows::best_copy);
+      }
+      run_for(90s);
+      cluster->reopen_database();
+    }
+    EXPECT_EQ(read_values(), make_values("old"));
+    return empty_part_count;
+  }
+};
+
+TEST_F(UndetectedDamage, SoleCopyLosesOnlyItsListedBlocks) {
+  damage_sole_copy();
+  EXPECT_EQ(recover_without_logs(2), 1);
+  for (int count = 0; count < 2; ++count) cluster->add_machine({kStorageOnly});
+  expect_full_service();
+  const std::set<size_t> missing_rows = find_missing_rows();
+  EXPECT_TRUE(missing_rows.contains(50));
+  EXPECT_LE(missing_rows.size(), 5);
+  EXPECT_TRUE(has_quarantined_file(*members[0]));
+}
+
+TEST_F(UndetectedDamage, IntactCopySuppliesAllRanges) {
+  damage_row(*members[0], 50);
+  EXPECT_EQ(recover_without_logs(2), 0);
+  EXPECT_EQ(get_metadata().get_teams().size(), 1);
+  expect_full_service();
+  EXPECT_EQ(find_missing_rows(), std::set<size_t>());
+}
+
+TEST_F(UndetectedDamage, CopiesWithDisjointDamageSupplyAllRows) {
+  for (size_t index = 0; index < members.size(); ++index)
+    damage_row(*members[index], 25 * (index + 1));
+  EXPECT_EQ(recover_without_logs(1 + members.size()), 0);
+  EXPECT_EQ(find_missing_rows(), std::set<size_t>());
+  expect_full_service();
+}
+
 TEST_F(DamagedSeed, OlderCopyReplacesACopyWithoutSpace) {
   lose_logs_with_older_copies(false);
   expect_report_of_missing_space();
