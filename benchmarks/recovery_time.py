@@ -4,11 +4,14 @@
 Each trial runs the checked tenant-mix on a cluster of `cirruskv local`, as an open loop at a
 fraction of the closed-loop peak. It signals the process, and takes the longest gap between
 write commits and the slowest transaction that the clients saw.
+
+The role `availability_zone` stands for all processes of one of three, and a further log.
 """
 
 import argparse
 import json
 import os
+import random
 import signal
 import statistics
 import subprocess
@@ -19,13 +22,17 @@ from typing import Any
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 TARGET_MILLISECONDS = {"SIGKILL": 100, "SIGSTOP": 250}
+AVAILABILITY_ZONE = "availability_zone"
+AVAILABILITY_ZONE_TARGET_MILLISECONDS = 2000
 
 
 class Cluster:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.program = str(arguments.cirruskv)
         self.location = ["--directory", str(arguments.directory)]
-        self.base_port = str(arguments.base_port)
+        self.layout = ["--base-port", str(arguments.base_port)]
+        if AVAILABILITY_ZONE in (arguments.role or []):
+            self.layout += ["--availability-zones", "3"]
         self.connection = ["--cluster-file", str(arguments.directory / "cirruskv.cluster")]
 
     def run(self, *arguments: str) -> str:
@@ -37,7 +44,7 @@ class Cluster:
 
     def start(self) -> None:
         """Starts the nodes that are down, and waits for full replication."""
-        self.run("local", "start", *self.location, "--base-port", self.base_port)
+        self.run("local", "start", *self.location, *self.layout)
         deadline = time.monotonic() + 120
         while not (status := self.get_status())["fully_replicated"]:
             if time.monotonic() > deadline:
@@ -54,6 +61,14 @@ def measure_peak(cluster: Cluster, bench_arguments: list[str]) -> float:
     return float(report["commits_per_second"])
 
 
+def choose_processes(nodes: list[Any], role: str) -> list[int]:
+    if role != AVAILABILITY_ZONE:
+        return [next(node["pid"] for node in nodes if role in node["roles"])]
+    first, second = random.sample([node for node in nodes if "log" in node["roles"]], 2)
+    members = [node for node in nodes if node[AVAILABILITY_ZONE] == first[AVAILABILITY_ZONE]]
+    return [node["pid"] for node in [*members, second]]
+
+
 def run_trial(cluster: Cluster, role: str, signal_name: str, bench_arguments: list[str]) -> Any:
     """Returns the benchmark's report."""
     command = [cluster.program, "bench", "--json", *cluster.connection, *bench_arguments]
@@ -64,13 +79,13 @@ def run_trial(cluster: Cluster, role: str, signal_name: str, bench_arguments: li
         assert bench.stderr is not None
         # The first progress line after the warm-up comes 1 s into the measurement.
         next(line for line in bench.stderr if "commits/s" in line and "warm-up" not in line)
-        nodes = cluster.get_status()["nodes"]
-        process_id = next(node["pid"] for node in nodes if role in node["roles"])
-        os.kill(process_id, signal.Signals[signal_name])
+        process_ids = choose_processes(cluster.get_status()["nodes"], role)
+        for process_id in process_ids:
+            os.kill(process_id, signal.Signals[signal_name])
         try:
             output, error_output = bench.communicate()
         finally:
-            if signal_name == "SIGSTOP":
+            for process_id in process_ids if signal_name == "SIGSTOP" else []:
                 os.kill(process_id, signal.SIGCONT)
     if bench.returncode != 0:
         raise RuntimeError(f"the benchmark failed:\n{output}{error_output}")
@@ -93,6 +108,8 @@ def measure_signal(
             flush=True,
         )
     target = TARGET_MILLISECONDS[signal_name]
+    if role == AVAILABILITY_ZONE:
+        target = AVAILABILITY_ZONE_TARGET_MILLISECONDS
     print(
         f"{signal_name} of a {role}: min {min(gaps):.0f} ms, "
         f"median {statistics.median(gaps):.0f} ms, max {max(gaps):.0f} ms; "

@@ -18,6 +18,7 @@ struct DrainOptions {
   ConnectionOptions connection;
   std::vector<std::string> addresses;
   std::vector<std::string> zones;
+  std::vector<std::string> availability_zones;
   bool is_undo = false;
   double timeout_seconds = 0;
 };
@@ -28,6 +29,9 @@ DrainTargets list_targets(const DrainOptions& options) {
   DrainTargets targets;
   for (const std::string& address : options.addresses) targets.push_back({.address = address});
   for (const std::string& zone : options.zones) targets.push_back({.zone = zone});
+  for (const std::string& name : options.availability_zones) {
+    targets.push_back({.availability_zone = name});
+  }
   return targets;
 }
 
@@ -37,9 +41,9 @@ Result<std::vector<NodeInfo>> resolve_targets(const ClusterStatus& status,
   for (const DrainTarget& target : targets) {
     if (!select_target_nodes(status, {target}).empty()) continue;
     return make_error(ErrorCode::invalid_argument,
-                      "no node has the {} '{}', or it is down and the cluster has no record of it; "
+                      "no node has the {}, or it is down and the cluster has no record of it; "
                       "`cirruskv status` lists the known nodes",
-                      target.address.empty() ? "zone" : "address", target.address + target.zone);
+                      describe_target(target));
   }
   return select_target_nodes(status, targets);
 }
@@ -150,7 +154,8 @@ Task<Status> wait_until_drained(ClusterSession& session, const DrainTargets& tar
 Task<Status> drain_nodes(ClusterSession& session, const DrainOptions& options) {
   const DrainTargets targets = list_targets(options);
   if (targets.empty()) {
-    co_return make_error(ErrorCode::invalid_argument, "name an address, a host or a --zone");
+    co_return make_error(ErrorCode::invalid_argument,
+                         "name an address, a host, a --zone or an --availability-zone");
   }
   const Result<std::vector<NodeInfo>> nodes =
       co_await find_nodes(session, targets, options.is_undo);
@@ -194,6 +199,8 @@ void add_drain_command(CommandSet& commands) {
   command.add_option("address,--address", options->addresses,
                      "HOST:PORT of a node, or HOST for all its nodes");
   command.add_option("--zone", options->zones, "Every node of this zone");
+  command.add_option("--availability-zone", options->availability_zones,
+                     "Every node of this availability zone");
   command.add_flag("--undo", options->is_undo, "Let the nodes take roles and data again");
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait; 0 means no limit")
       ->check(CLI::Range(0.0, 1e9).description(""));

@@ -35,6 +35,11 @@ void add_start_command(CommandSet& commands) {
       .add_option("--combined-nodes", layout.combined_count,
                   "Nodes that accept every role; the other counts then default to 0")
       ->check(count_range);
+  command
+      .add_option("--availability-zones", layout.availability_zone_count,
+                  "Spread the nodes of each kind over az-0, az-1, ...; the default counts then "
+                  "rise to a multiple of it")
+      ->check(CLI::Range(1, 16));
   add_configuration_options(command, options->configuration);
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait; by default 120")
       ->check(CLI::Range(0.0, 86400.0));

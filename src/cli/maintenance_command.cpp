@@ -9,21 +9,22 @@ namespace {
 
 struct MaintenanceOptions {
   ConnectionOptions connection;
-  std::string zone;
+  Maintenance target;  // Without its `end_version`.
   int64_t duration_seconds = 900;
   bool should_end = false;
 };
 
 // The controller decides, but only an outside observer can tell that clients get read versions.
-Task<Result<Maintenance>> propose_maintenance(ClusterSession& session, std::string zone,
+Task<Result<Maintenance>> propose_maintenance(ClusterSession& session, Maintenance maintenance,
                                               Version span) {
   const ClusterStatus status =
       co_await fetch_cluster_status(session.transport, session.discovery.get_cluster_file());
   if (status.refusal.has_value()) co_return *status.refusal;
   const Maintenance current =
       status.view ? status.view->state.configuration.maintenance : Maintenance();
-  CIRRUS_CO_RETURN_IF_ERROR(check_zone_may_stop(status, current, zone));
-  co_return Maintenance{std::move(zone), status.get_committed_version() + span};
+  CIRRUS_CO_RETURN_IF_ERROR(check_zone_may_stop(status, current, maintenance));
+  maintenance.end_version = status.get_committed_version() + span;
+  co_return maintenance;
 }
 
 Task<Status> change_maintenance(ClusterSession& session, const MaintenanceOptions& options) {
@@ -31,7 +32,7 @@ Task<Status> change_maintenance(ClusterSession& session, const MaintenanceOption
   if (!options.should_end) {
     request.maintenance_span = options.duration_seconds * kVersionsPerSecond;
     const Result<Maintenance> maintenance =
-        co_await propose_maintenance(session, options.zone, request.maintenance_span);
+        co_await propose_maintenance(session, options.target, request.maintenance_span);
     CIRRUS_CO_RETURN_IF_ERROR(maintenance);
     request.maintenance = *maintenance;
   }
@@ -41,7 +42,10 @@ Task<Status> change_maintenance(ClusterSession& session, const MaintenanceOption
   if (options.should_end) {
     fmt::print("No zone is in maintenance.\n");
   } else {
-    fmt::print("Zone {} may be down for the next {} s.\n", options.zone, options.duration_seconds);
+    const Maintenance& target = options.target;
+    fmt::print("{} {} may be down for the next {} s.\n",
+               target.zone.empty() ? "Availability zone" : "Zone",
+               target.zone + target.availability_zone, options.duration_seconds);
   }
   co_return Status();
 }
@@ -50,15 +54,18 @@ Task<Status> change_maintenance(ClusterSession& session, const MaintenanceOption
 
 void add_maintenance_command(CommandSet& commands) {
   auto options = std::make_shared<MaintenanceOptions>();
-  CLI::App& command =
-      commands.add("maintenance", "Let one zone reboot without its data being copied", [options] {
+  CLI::App& command = commands.add(
+      "maintenance", "Let one zone or availability zone reboot without its data being copied",
+      [options] {
         return run_with_cluster(options->connection, [&](ClusterSession& session) {
           return change_maintenance(session, *options);
         });
       });
   add_connection_options(command, options->connection);
   CLI::App& action = *command.add_option_group("Action")->require_option(1);
-  action.add_option("--zone", options->zone, "Begin or extend the maintenance of this zone");
+  action.add_option("--zone", options->target.zone, "Begin or extend the maintenance of this zone");
+  action.add_option("--availability-zone", options->target.availability_zone,
+                    "The same for all zones of this availability zone");
   action.add_flag("--end", options->should_end, "End the maintenance now");
   command.add_option("--duration", options->duration_seconds, "Seconds until it ends by itself")
       ->check(CLI::Range(int64_t{1}, kMaxMaintenanceSeconds));

@@ -36,6 +36,7 @@ struct ServerOptions {
   bool do_metrics_name_tenants = false;
   std::string data_directory;
   std::string zone;
+  std::string availability_zone;
   std::vector<std::string> roles{"stateless", "log", "storage"};
   size_t memory_bytes = StorageOptions().memory_bytes;
   Severity log_level = Severity::info;
@@ -124,6 +125,7 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
   };
   NodeOptions node{.cluster_file = settings->cluster_file,
                    .zone = options.zone.empty() ? get_host_name() : options.zone,
+                   .availability_zone = options.availability_zone,
                    .capabilities = {has_role("stateless"), has_role("log"), has_role("storage")},
                    .transport = settings->transport};
   CIRRUS_RETURN_IF_ERROR(set_addresses(options, node));
@@ -210,7 +212,7 @@ void add_server_command(CommandSet& commands) {
   command.add_option("--public-address", options->public_address,
                      "HOST:PORT that peers and clients use; by default that of --listen");
   command.add_option("--metrics-listen", options->metrics_address,
-                     "HOST:PORT for /metrics and /health over HTTP");
+                     "HOST:PORT for /metrics, /health and /safe-to-stop over HTTP");
   command.add_flag("--metrics-tenant-names", options->do_metrics_name_tenants,
                    "Label tenant series with names instead of ids; /metrics has no authentication");
   command.add_option("--data-directory", options->data_directory, "Created if it is absent")
@@ -218,6 +220,8 @@ void add_server_command(CommandSet& commands) {
   command.add_option("--zone", options->zone,
                      "The failure domain, which holds at most one replica of anything; required "
                      "unless --listen is a loopback address");
+  command.add_option("--availability-zone", options->availability_zone,
+                     "The failure domain above --zone, over which all replicas spread");
   command.add_option("--roles", options->roles, "The kinds of work to accept; by default all")
       ->delimiter(',')
       ->check(CLI::IsMember({"stateless", "log", "storage"}));

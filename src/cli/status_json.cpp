@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/status_format.h"
+#include "cluster/status/spread_assessment.h"
 
 namespace cirrus::cli {
 namespace {
@@ -37,6 +38,7 @@ Json convert_node(const ClusterStatus& status, const ObservedNode& node) {
       {"pid", report.process_id},
       {"version", report.software_version},
       {"zone", report.node.zone},
+      {"availability_zone", report.node.availability_zone},
       {"data_directory", report.data_directory},
       {"roles", std::move(roles)},
       {"alive", node.is_alive},
@@ -148,6 +150,16 @@ std::string format_status_json(const ClusterStatus& status) {
                {"problems", status.problems}};
   if (status.view) add_view(*status.view, json);
   if (status.controller) add_controller(*status.controller, json);
+  if (const std::optional<FaultTolerance>& tolerance = status.fault_tolerance) {
+    json["fault_tolerance"] = {{"zones", tolerance->zone_count},
+                               {"availability_zones", tolerance->availability_zone_count},
+                               {"zones_after_availability_zone", tolerance->further_zone_count}};
+  }
+  if (status.controller && status.view) {
+    const TeamShortage shortage = compute_team_shortage(status);
+    json["next_team"] = {{"machines", shortage.machine_count},
+                         {"availability_zones", shortage.availability_zones}};
+  }
   add_load(status.load, json);
   json["largest_tenants"] = convert_sizes(status.largest_tenants);
   json["nodes"] = Json::array();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/status_format.h"
+#include "cluster/status/spread_assessment.h"
 
 namespace cirrus::cli {
 namespace {
@@ -30,6 +31,28 @@ std::string format_replication(const ClusterStatus& status) {
   return fmt::format("fully replicated, but with only {} of {} coordinators", count, full_count);
 }
 
+std::string format_quantity(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string format_tolerance(const FaultTolerance& tolerance) {
+  std::string text = format_quantity(tolerance.zone_count, "zone");
+  if (tolerance.availability_zone_count == 0) return text + ", but no availability zone";
+  if (tolerance.availability_zone_count > 1 || tolerance.further_zone_count == 0) {
+    text += ", or " + format_quantity(tolerance.availability_zone_count, "availability zone");
+  }
+  if (tolerance.further_zone_count == 0) return text;
+  return text + ", or 1 availability zone and " +
+         format_quantity(tolerance.further_zone_count, "further zone");
+}
+
+std::string format_shortage(const TeamShortage& shortage) {
+  std::string text = format_quantity(shortage.machine_count, "more storage machine");
+  if (shortage.availability_zones.empty()) return text;
+  return fmt::format("{}; it lacks a member in {}", text,
+                     fmt::join(shortage.availability_zones, ", "));
+}
+
 std::string format_summary(const ClusterStatus& status) {
   const size_t live_count = std::ranges::count_if(status.nodes, &NodeStatus::is_alive);
   std::string text =
@@ -54,6 +77,9 @@ std::string format_summary(const ClusterStatus& status) {
                           get_cause_name(last.cause), last.fork_version.value_or(0));
     }
   }
+  if (status.fault_tolerance) {
+    text += fmt::format("May fail    {}\n", format_tolerance(*status.fault_tolerance));
+  }
   if (!status.controller) return text;
   uint64_t shard_count = 0;
   uint64_t moving_count = 0;
@@ -64,6 +90,9 @@ std::string format_summary(const ClusterStatus& status) {
   text += fmt::format("Data        tenants {}, teams {}, shards {} ({} moving)\n",
                       status.controller->tenant_count, status.controller->teams.size(), shard_count,
                       moving_count);
+  if (status.view) {
+    text += fmt::format("Next team   needs {}\n", format_shortage(compute_team_shortage(status)));
+  }
   const RecoveryStatus& recovery = status.controller->recovery;
   if (recovery.phase == RecoveryPhase::complete) {
     text += fmt::format("Recovery    the last one took {:.0f} ms, because {}\n",
@@ -127,12 +156,16 @@ std::string format_roles(const ClusterStatus& status, const ObservedNode& node) 
   return names.empty() ? "-" : fmt::to_string(fmt::join(names, ", "));
 }
 
+std::string format_location(const NodeInfo& node) {
+  return node.availability_zone.empty() ? node.zone : node.availability_zone + "/" + node.zone;
+}
+
 std::string format_nodes(const ClusterStatus& status) {
   size_t address_width = std::string_view("ADDRESS").size();
   size_t zone_width = std::string_view("ZONE").size();
   for (const ObservedNode& node : status.nodes) {
     address_width = std::max(address_width, node.report.node.address.to_string().size());
-    zone_width = std::max(zone_width, node.report.node.zone.size());
+    zone_width = std::max(zone_width, format_location(node.report.node).size());
   }
   const auto format_row = [&](const auto& address, const auto& zone, const auto&... columns) {
     return fmt::format("{:{}}  {:{}}  {:5}  {:7}  {:>9}  {:>9}  {}\n", address, address_width, zone,
@@ -142,12 +175,12 @@ std::string format_nodes(const ClusterStatus& status) {
       format_row("ADDRESS", "ZONE", "STATE", "VERSION", "MEMORY", "FREE DISK", "ROLES");
   for (const ObservedNode& node : status.nodes) {
     const NodeReport& report = node.report;
-    text +=
-        format_row(report.node.address.to_string(), report.node.zone, get_node_state(status, node),
-                   report.software_version.empty() ? "-" : report.software_version,
-                   node.is_alive ? format_bytes(report.resident_bytes) : "-",
-                   node.is_alive ? format_bytes(report.disk_space.available_bytes) : "-",
-                   format_roles(status, node));
+    text += format_row(report.node.address.to_string(), format_location(report.node),
+                       get_node_state(status, node),
+                       report.software_version.empty() ? "-" : report.software_version,
+                       node.is_alive ? format_bytes(report.resident_bytes) : "-",
+                       node.is_alive ? format_bytes(report.disk_space.available_bytes) : "-",
+                       format_roles(status, node));
   }
   return text;
 }

@@ -3,6 +3,8 @@
 // clang-format off
 CIRRUS_METRIC(cluster_available, "1 if the cluster serves transactions")
 CIRRUS_METRIC(cluster_fully_replicated, "1 if all data has all its replicas")
+CIRRUS_METRIC(cluster_tolerated_zone_failures, "Zones that may fail at once")
+CIRRUS_METRIC(cluster_tolerated_availability_zone_failures, "Availability zones that may fail at once")
 CIRRUS_METRIC(cluster_nodes, "Nodes that the controller knows, by state")
 CIRRUS_METRIC(cluster_problems, "Problems that the status lists")
 CIRRUS_METRIC(cluster_work_per_second, "Work of all tenants, averaged over the last minute")

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kUnhealthyDiskStall = 2s;
 constexpr Duration kReadVersionTimeout = 2s;
+constexpr Duration kStopCheckTimeout = 2s;
 
 std::optional<std::string> find_local_problem(const NodeObservation& observation) {
   const NodeReport& report = observation.description.report;
@@ -38,8 +39,12 @@ Monitoring::Monitoring(rpc::Transport& transport, const NodeOptions& options,
 
 Task<HttpResponse> Monitoring::handle_request(std::string path) {
   if (path == "/metrics") co_return HttpResponse{.body = co_await collect_metrics(observe_node_())};
-  if (path != "/health") co_return HttpResponse{"404 Not Found", "use /metrics or /health\n"};
-  const std::optional<std::string> problem = co_await find_health_problem();
+  if (path != "/health" && path != "/safe-to-stop") {
+    co_return HttpResponse{"404 Not Found", "use /metrics, /health or /safe-to-stop\n"};
+  }
+  Task<std::optional<std::string>> check =
+      path == "/health" ? find_health_problem() : find_stop_problem();
+  const std::optional<std::string> problem = co_await std::move(check);
   if (problem.has_value()) co_return HttpResponse{"503 Service Unavailable", *problem + "\n"};
   co_return HttpResponse{.body = "ok\n"};
 }
@@ -51,6 +56,18 @@ Task<std::optional<std::string>> Monitoring::find_health_problem() {
       co_await run_with_timeout(fetch_read_version(), kReadVersionTimeout);
   if (version.has_value()) co_return std::nullopt;
   co_return "the cluster issues no read version";
+}
+
+// The controller decides, and the read version shows that it is the current one.
+Task<std::optional<std::string>> Monitoring::find_stop_problem() {
+  std::optional<std::string> problem = co_await find_health_problem();
+  if (problem.has_value()) co_return problem;
+  const DescribeNodeReply node = observe_node_().description;
+  auto call = transport_.call({node.view->controller, kControllerService},
+                              CheckStopRequest{node.report.node});
+  const Result<rpc::Empty> reply = co_await call.get_result(kStopCheckTimeout);
+  if (reply.is_ok()) co_return std::nullopt;
+  co_return reply.get_error().message;
 }
 
 // Follows the view through a recovery.

@@ -14,7 +14,7 @@ struct NodeObservation {
   std::optional<std::string> fence_cause;
 };
 
-// Serves /metrics and /health.
+// Serves /metrics, /health and /safe-to-stop.
 class Monitoring {
  public:
   Monitoring(rpc::Transport& transport, const NodeOptions& options,
@@ -23,6 +23,7 @@ class Monitoring {
  private:
   Task<HttpResponse> handle_request(std::string path);
   Task<std::optional<std::string>> find_health_problem();
+  Task<std::optional<std::string>> find_stop_problem();
   Task<Version> fetch_read_version();
   Task<std::string> collect_metrics(NodeObservation observation);
 

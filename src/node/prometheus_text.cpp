@@ -61,8 +61,9 @@ void PrometheusText::add(std::string_view name, double value, std::string_view l
 void PrometheusText::add_node(const DescribeNodeReply& node) {
   const NodeReport& report = node.report;
   add("node_info", 1,
-      fmt::format(R"(id="{:016x}",address="{}",zone="{}")", report.node.id,
-                  report.node.address.to_string(), escape_label(report.node.zone)));
+      fmt::format(R"(id="{:016x}",address="{}",zone="{}",availability_zone="{}")", report.node.id,
+                  report.node.address.to_string(), escape_label(report.node.zone),
+                  escape_label(report.node.availability_zone)));
   add("node_generation", static_cast<double>(report.newest_generation));
   add("node_cpu_seconds_total", to_seconds(report.cpu_time));
   add("node_resident_bytes", static_cast<double>(report.resident_bytes));
@@ -98,6 +99,10 @@ void PrometheusText::add_cluster(const ClusterStatus& status) {
   add("cluster_nodes", static_cast<double>(live_count), R"(state="up")");
   add("cluster_nodes", static_cast<double>(std::ssize(status.nodes) - live_count),
       R"(state="down")");
+  const FaultTolerance tolerance = status.fault_tolerance.value_or(FaultTolerance());
+  add("cluster_tolerated_zone_failures", static_cast<double>(tolerance.zone_count));
+  add("cluster_tolerated_availability_zone_failures",
+      static_cast<double>(tolerance.availability_zone_count));
   if (status.controller.has_value()) {
     const auto full_count = std::ranges::count_if(status.controller->teams,
                                                   &Team::refuses_any_growth, &TeamStatus::team);

@@ -24,6 +24,7 @@ const std::map<std::string, Scenario> kScenarios = {
     {"disaster", run_disaster_scenario},
     {"lost-disks", run_lost_disks_scenario},
     {"recreation", run_recreation_scenario},
+    {"availability-zones", run_availability_zone_scenario},
     {"calibration", run_calibration_scenario},
     {"calibration-slice", run_slice_calibration_scenario},
     {"calibration-peak", run_peak_calibration_scenario},

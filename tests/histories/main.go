@@ -45,6 +45,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.IntVar(&o.cluster.LogGroupCount, "log-groups", 2, "run: the number of log groups")
 	flags.StringVar(&o.cluster.PortRange, "ports", "20000-29999", "run: the loopback ports to choose from, as FIRST-LAST")
 	flags.BoolVar(&o.cluster.HasExtendedFaults, "extended-faults", false, "run: also wipe two disks at once, and pause nodes past the trim hold")
+	flags.BoolVar(&o.cluster.HasAvailabilityZones, "availability-zones", false, "run: spread the nodes over three availability zones, and also kill and partition those")
 	if err := flags.Parse(arguments); err != nil {
 		return o, err
 	}

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "runtime/checked_file.h"
@@ -11,7 +12,8 @@ namespace cirrus::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, roles, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocalLayout, nodes, server_arguments,
-                                                metrics_base_port, uses_tls, is_created)
+                                                metrics_base_port, availability_zone_count,
+                                                uses_tls, is_created)
 
 namespace {
 
@@ -36,11 +38,20 @@ Status LocalLayout::apply_request(const LayoutRequest& request) {
   if (request.uses_tls && !uses_tls && !nodes.empty()) {
     return make_error(ErrorCode::invalid_argument, "--tls applies to a new cluster only");
   }
+  if (availability_zone_count != 0 && request.availability_zone_count.value_or(
+                                          availability_zone_count) != availability_zone_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--availability-zones {} differs from this cluster's {}; omit it",
+                      *request.availability_zone_count, availability_zone_count);
+  }
+  availability_zone_count = request.availability_zone_count.value_or(availability_zone_count);
   uses_tls |= request.uses_tls;
   metrics_base_port = request.metrics_base_port.value_or(metrics_base_port);
   const bool uses_defaults = nodes.empty() && request.combined_count.value_or(0) == 0;
+  // Each availability zone gets as many nodes of a kind as the others.
   const auto get_default = [&](uint32_t count) {
-    return uses_defaults ? std::optional(count) : std::nullopt;
+    const uint32_t step = std::max(availability_zone_count, 1U);
+    return uses_defaults ? std::optional((count + step - 1) / step * step) : std::nullopt;
   };
   const struct {
     const char* name;
@@ -58,7 +69,17 @@ Status LocalLayout::apply_request(const LayoutRequest& request) {
     if (count.has_value())
       CIRRUS_RETURN_IF_ERROR(add_nodes(kind.name, kind.roles, *count, base_port));
   }
+  assign_availability_zones();
   return is_created ? Status() : check_role_counts(request.replica_count);
+}
+
+// The nodes of each kind take turns.
+void LocalLayout::assign_availability_zones() {
+  if (availability_zone_count == 0) return;
+  std::map<std::string, uint32_t> counts;
+  for (LocalNode& node : nodes) {
+    node.availability_zone = fmt::format("az-{}", counts[node.roles]++ % availability_zone_count);
+  }
 }
 
 Status LocalLayout::check_role_counts(uint32_t replica_count) const {

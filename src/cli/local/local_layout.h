@@ -15,6 +15,7 @@ struct LocalNode {
   std::string name;  // Also the zone, and the name of the data directory.
   std::string roles;
   uint16_t port = 0;
+  std::string availability_zone;  // Set by apply_request(), and not recorded.
 
   Address get_address() const { return {"127.0.0.1", port}; }
 };
@@ -26,6 +27,7 @@ struct LayoutRequest {
   std::optional<uint32_t> log_count;
   std::optional<uint32_t> storage_count;
   std::optional<uint32_t> combined_count;
+  std::optional<uint32_t> availability_zone_count;
   std::optional<uint16_t> metrics_base_port;
   uint32_t replica_count = 3;
   bool uses_tls = false;
@@ -35,6 +37,7 @@ struct LocalLayout {
   std::vector<LocalNode> nodes;  // With consecutive ports.
   std::vector<std::string> server_arguments;
   uint16_t metrics_base_port = 0;  // 0 disables the metrics endpoints.
+  uint32_t availability_zone_count = 0;
   bool uses_tls = false;
   bool is_created = false;
 
@@ -49,6 +52,7 @@ struct LocalLayout {
  private:
   uint32_t count_nodes_with_role(std::string_view role) const;
   Status check_role_counts(uint32_t replica_count) const;
+  void assign_availability_zones();
   Status add_nodes(const std::string& kind, const std::string& roles, uint32_t count,
                    uint16_t base_port);
 };

@@ -78,6 +78,9 @@ Status NodeProcess::start(const LocalLayout& layout) {
   // The explicit empty value overrides a CIRRUSKV_CREDENTIAL that is meant for another cluster.
   const std::string credential_path = data_directory_.parent_path() / kNodeCredentialFileName;
   arguments.insert(arguments.end(), {"--credential", layout.uses_tls ? credential_path : ""});
+  if (!node_.availability_zone.empty()) {
+    arguments.insert(arguments.end(), {"--availability-zone", node_.availability_zone});
+  }
   if (layout.metrics_base_port != 0) {
     const int port = layout.metrics_base_port + node_.port - layout.nodes.front().port;
     arguments.insert(arguments.end(), {"--metrics-listen", fmt::format("127.0.0.1:{}", port)});

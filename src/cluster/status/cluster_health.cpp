@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/status/clock_comparison.h"
+#include "cluster/status/spread_assessment.h"
 
 namespace cirrus {
 namespace {
@@ -60,10 +61,13 @@ class HealthAssessment {
     if (status_.controller) check_held_moves(status_.controller->teams);
     if (status_.controller) check_metadata_position(status_.controller->metadata_position);
     if (probe_status.is_ok() && !status_.is_available) check_earlier_logs();
+    if (status_.controller) assess_spread(status_);
     check_disks();
     check_clocks();
     check_maintenance();
     check_unused_data();
+    count_recruits();
+    if (status_.controller && status_.is_available) status_.fault_tolerance = tolerance_;
   }
 
  private:
@@ -126,13 +130,14 @@ class HealthAssessment {
 
   void check_coordinators() {
     const bool must_survive_zone_loss = status_.view->state.configuration.replica_count > 1;
-    std::set<std::string> zones;
+    std::vector<NodeInfo> voters;
     std::string missing;
     for (const NodeInfo& node : status_.view->state.coordinators) {
       std::string defect(find_coordinator_defect(node));
-      if (defect.empty() && must_survive_zone_loss) defect = claim_zone(node.id, zones);
+      if (defect.empty() && must_survive_zone_loss) defect = claim_zone(node.id, voters);
       if (!defect.empty()) append_address(missing, node, defect);
     }
+    limit_tolerance(voters, status_.view->state.coordinators.size() / 2 + 1, tolerance_);
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
     add_problem("Of {} coordinators, {}", status_.view->state.coordinators.size(), missing);
@@ -175,10 +180,28 @@ class HealthAssessment {
     add_problem("The number of coordinators is being raised from {} to {}", count, planned_count);
   }
 
-  // Adds the current zone of the live `node` to `zones`, and describes the defect if it is taken.
-  std::string claim_zone(NodeId node, std::set<std::string>& zones) const {
-    const std::string& zone = find_live_report(node)->node.zone;
-    return zones.insert(zone).second ? "" : fmt::format("shares zone {}", escape_bytes(zone));
+  // Adds the live `node` to `members`, or describes the defect if its current zone is taken.
+  std::string claim_zone(NodeId node, std::vector<NodeInfo>& members) const {
+    const NodeInfo& info = find_live_report(node)->node;
+    if (is_zone_used(members, info)) return fmt::format("shares zone {}", escape_bytes(info.zone));
+    members.push_back(info);
+    return {};
+  }
+
+  // The recovery from a failure needs nodes for the next generation.
+  void count_recruits() {
+    const ClusterConfiguration& configuration = status_.view->state.configuration;
+    std::vector<NodeInfo> log_nodes;
+    std::vector<NodeInfo> stateless_nodes;
+    for (const ObservedNode& node : status_.nodes) {
+      const NodeReport& report = node.report;
+      if (!node.is_alive || report.is_stopping || configuration.is_retired(report.node.id))
+        continue;
+      if (report.capabilities.log) log_nodes.push_back(report.node);
+      if (report.capabilities.stateless) stateless_nodes.push_back(report.node);
+    }
+    limit_tolerance(log_nodes, configuration.replica_count, tolerance_);
+    limit_tolerance(stateless_nodes, 1, tolerance_);
   }
 
   std::string_view find_log_defect(const RoleInstance& log) const {
@@ -194,12 +217,13 @@ class HealthAssessment {
   void check_logs(const Generation& generation) {
     std::string missing;
     for (const LogGroup& group : generation.log_groups) {
-      std::set<std::string> zones;
+      std::vector<NodeInfo> replicas;
       for (const RoleInstance& log : group.replicas) {
         std::string defect(find_log_defect(log));
-        if (defect.empty()) defect = claim_zone(log.node.id, zones);
+        if (defect.empty()) defect = claim_zone(log.node.id, replicas);
         if (!defect.empty()) append_address(missing, log.node, defect);
       }
+      limit_tolerance(replicas, 1, tolerance_);
     }
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
@@ -327,7 +351,7 @@ class HealthAssessment {
 
   void check_team(const TeamStatus& team) {
     bool is_readable = false;
-    std::set<std::string> zones;
+    std::vector<NodeInfo> copies;
     std::string missing;
     for (const TeamMember& member : team.team.members) {
       std::string defect = find_member_defect(team.team.id, member);
@@ -339,10 +363,11 @@ class HealthAssessment {
           !has_recoverable_copy(team.team.id, member, *find_live_report(member.node.id))) {
         defect = "awaits its next flush";
       }
-      if (defect.empty()) defect = claim_zone(member.node.id, zones);
+      if (defect.empty()) defect = claim_zone(member.node.id, copies);
       if (!defect.empty()) append_address(missing, member.node, defect);
     }
-    const size_t copy_count = zones.size();
+    limit_tolerance(copies, 1, tolerance_);
+    const size_t copy_count = copies.size();
     const uint32_t replica_count = status_.view->state.configuration.replica_count;
     if (copy_count >= replica_count) return;
     status_.is_fully_replicated = false;
@@ -385,8 +410,10 @@ class HealthAssessment {
 
   void check_maintenance() {
     if (const int64_t seconds = status_.get_maintenance_seconds()) {
-      add_problem("Zone {} is in maintenance, so its storage nodes are not replaced for {} s",
-                  escape_bytes(status_.view->state.configuration.maintenance.zone), seconds);
+      const Maintenance& maintenance = status_.view->state.configuration.maintenance;
+      add_problem("{} {} is in maintenance, so its storage nodes are not replaced for {} s",
+                  maintenance.zone.empty() ? "Availability zone" : "Zone",
+                  escape_bytes(maintenance.zone + maintenance.availability_zone), seconds);
     }
   }
 
@@ -432,6 +459,7 @@ class HealthAssessment {
 
   ClusterStatus& status_;
   HashMap<NodeId, const ObservedNode*> live_nodes_;
+  std::optional<FaultTolerance> tolerance_;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/status/fault_tolerance.h"
 #include "protocol/cluster_file.h"
 #include "protocol/controller_messages.h"
 #include "protocol/rate_limiter_messages.h"
@@ -37,8 +38,10 @@ struct ClusterStatus {
   // generation.
   bool is_available = false;
   // Every shard, every retained log and the current cluster state are on the disks of live nodes in
-  // `replica_count` zones, and every coordinator can vote.
+  // `replica_count` zones, spread over the availability zones as well as the nodes permit, and
+  // every coordinator can vote.
   bool is_fully_replicated = false;
+  std::optional<FaultTolerance> fault_tolerance;  // Absent unless the cluster is available.
   // One sentence for each cause of unavailability, missing redundancy or other degradation.
   std::vector<std::string> problems;
 

@@ -60,7 +60,23 @@ bool has_abandoned_history(const History& history) {
          (!incarnations.empty() && incarnations.back().cause != IncarnationCause::creation);
 }
 
+Status check_full_replication(const ClusterStatus& status) {
+  if (status.controller && status.view && status.is_available && status.is_fully_replicated) {
+    return {};
+  }
+  return make_error(ErrorCode::operation_failed, "the cluster is not fully replicated: {}",
+                    fmt::join(status.problems, "; "));
+}
+
 }  // namespace
+
+std::string describe_target(const DrainTarget& target, std::string_view address_kind) {
+  if (!target.zone.empty()) return fmt::format("zone '{}'", escape_bytes(target.zone));
+  if (!target.availability_zone.empty()) {
+    return fmt::format("availability zone '{}'", escape_bytes(target.availability_zone));
+  }
+  return fmt::format("{} '{}'", address_kind, escape_bytes(target.address));
+}
 
 bool contains_node(const std::vector<DrainTarget>& targets, const NodeInfo& node) {
   return std::ranges::any_of(targets,
@@ -149,33 +165,69 @@ Status check_targets_are_known(const History& history, const std::vector<DrainTa
     if (std::ranges::count(addresses, target.address) > 0) continue;
     return make_error(
         ErrorCode::operation_failed,
-        "{} '{}' must not be wiped as a whole: a restore or a forced command may have lost "
+        "{} must not be wiped as a whole: a restore or a forced command may have lost "
         "commits, and a node that joined before it may be down with their "
         "last copy and unknown to the cluster; run `cirruskv drain` with the HOST:PORT of every "
         "data directory there, of which the cluster knows {}",
-        target.zone.empty() ? "host" : "zone", escape_bytes(target.address + target.zone),
-        fmt::join(addresses, " "));
+        describe_target(target, "host"), fmt::join(addresses, " "));
   }
   return {};
 }
 
 Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& current,
-                           const std::string& zone) {
+                           const Maintenance& requested) {
+  const DrainTarget target = get_target(requested);
   const bool has_version = status.controller && status.view;
   if (has_version && current.end_version > status.get_committed_version()) {
-    if (current.zone == zone) return {};
+    if (get_target(current) == target) return {};
     return make_error(ErrorCode::invalid_argument,
-                      "zone '{}' is in maintenance; end that first with --end",
-                      escape_bytes(current.zone));
+                      "{} is in maintenance; end that first with --end",
+                      describe_target(get_target(current)));
   }
-  if (!has_version || !status.is_available || !status.is_fully_replicated) {
-    return make_error(ErrorCode::operation_failed, "the cluster is not fully replicated: {}",
-                      fmt::join(status.problems, "; "));
+  CIRRUS_RETURN_IF_ERROR(check_full_replication(status));
+  const auto is_in_target = [&](const ObservedNode& node) {
+    return target.contains(node.report.node);
+  };
+  if (std::ranges::none_of(status.nodes, is_in_target)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "no node has the {}; `cirruskv status` lists the nodes",
+                      describe_target(target));
   }
-  const auto is_in_zone = [&](const ObservedNode& node) { return node.report.node.zone == zone; };
-  if (std::ranges::any_of(status.nodes, is_in_zone)) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    "no node has the zone '{}'; `cirruskv status` lists the nodes", zone);
+  if (target.zone.empty() &&
+      status.fault_tolerance.value_or(FaultTolerance()).availability_zone_count == 0) {
+    return make_error(ErrorCode::operation_failed,
+                      "the cluster does not tolerate the loss of an availability zone; add "
+                      "machines, or maintain {} one --zone at a time",
+                      describe_target(target));
+  }
+  return {};
+}
+
+Status check_node_may_stop(const ClusterStatus& status, const NodeInfo& node) {
+  if (status.get_maintenance_seconds() > 0) {
+    const DrainTarget target = get_target(status.view->state.configuration.maintenance);
+    // The other nodes of the maintenance may be down already.
+    const bool are_others_up = std::ranges::all_of(status.nodes, [&](const ObservedNode& other) {
+      return other.is_alive || target.contains(other.report.node) ||
+             status.view->state.configuration.is_drained(other.report.node.id);
+    });
+    if (!target.contains(node)) {
+      return make_error(ErrorCode::operation_failed, "{} is in maintenance",
+                        describe_target(target));
+    }
+    if (are_others_up && status.is_available) return {};
+  }
+  CIRRUS_RETURN_IF_ERROR(check_full_replication(status));
+  // With too few zones, commits pause for each restart. A node that is down may prevent that.
+  if (status.fault_tolerance.value_or(FaultTolerance()).zone_count > 0) return {};
+  for (const ObservedNode& other : status.nodes) {
+    const NodeInfo& info = other.report.node;
+    if (other.is_alive || status.view->state.configuration.is_drained(info.id)) continue;
+    return make_error(ErrorCode::operation_failed,
+                      "the cluster tolerates the loss of no further zone while node {} is down",
+                      info.address.to_string());
+  }
+  return {};
 }
 
 }  // namespace cirrus

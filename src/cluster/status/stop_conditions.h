@@ -10,6 +10,13 @@ namespace cirrus {
 // The logs retain the stream of a dead storage node for no longer.
 inline constexpr int64_t kMaxMaintenanceSeconds = 3600;
 
+// For example "zone 'rack-7'". An address is called `address_kind`.
+std::string describe_target(const DrainTarget& target, std::string_view address_kind = "address");
+
+inline DrainTarget get_target(const Maintenance& maintenance) {
+  return {.zone = maintenance.zone, .availability_zone = maintenance.availability_zone};
+}
+
 bool contains_node(const std::vector<DrainTarget>& targets, const NodeInfo& node);
 
 // Returns the nodes of `targets` that `status` lists, or that are known to hold unused data.
@@ -38,9 +45,12 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
 Status check_targets_are_known(const History& history, const std::vector<DrainTarget>& targets,
                                const std::vector<NodeInfo>& nodes);
 
-// Fails with invalid_argument or operation_failed unless a maintenance of `zone` may replace
+// Fails with invalid_argument or operation_failed unless `requested` may replace
 // `current`. Success implies that `status` has a view and a controller.
 Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& current,
-                           const std::string& zone);
+                           const Maintenance& requested);
+
+// Fails with operation_failed unless the zone of `node` may stop for a restart.
+Status check_node_may_stop(const ClusterStatus& status, const NodeInfo& node);
 
 }  // namespace cirrus

@@ -7,11 +7,14 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "cluster/link_service.h"
+#include "cluster/placement_policy.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
+#include "roles/controller/failure_detection/outage_monitor.h"
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
 #include "roles/controller/placement/coordinator_plan.h"
 #include "roles/controller/recovery/recovery_duration.h"
+#include "roles/controller/stop_advisor.h"
 #include "roles/controller/suspension_review.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
@@ -58,6 +61,7 @@ class Controller final : public ControllerRole {
     service_.add_handler(this, &Controller::handle_list_nodes);
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);
+    service_.add_handler(&stop_advisor_, &StopAdvisor::handle_check_stop);
     service_.add_handler(this, &Controller::handle_configure);
     service_.add_handler(this, &Controller::handle_plan_recovery);
     service_.add_handler(this, &Controller::handle_accept_recovery_plan);
@@ -241,9 +245,14 @@ class Controller final : public ControllerRole {
     return nodes;
   }
 
+  std::vector<std::string> update_outages() {
+    return outages_.update_outages(registry_, context_.metadata.get_metadata(),
+                                   store_.get_state().configuration);
+  }
+
   // Without its absent members, each new distributor would start their failure timeout again.
   Result<ListNodesReply> handle_list_nodes(ListNodesRequest /*request*/) {
-    ListNodesReply reply{list_nodes()};
+    ListNodesReply reply{list_nodes(), update_outages()};
     for (const auto& [id, team] : context_.metadata.get_metadata().get_teams()) {
       for (const TeamMember& member : team.members) {
         if (registry_.find_node(member.node.id) != nullptr) continue;
@@ -276,6 +285,7 @@ class Controller final : public ControllerRole {
     ControllerStatus status{.address = context_.node.address,
                             .recovery = recovery_status_,
                             .nodes = list_nodes(),
+                            .awaited_availability_zones = update_outages(),
                             .metadata_position = context_.metadata.get_position(),
                             .teams = summarize_teams(metadata),
                             .tenant_count = metadata.count_visible_tenants(),
@@ -284,6 +294,12 @@ class Controller final : public ControllerRole {
       status.view = *publisher_.get_view();
       status.planned_coordinator_count =
           plan_coordinators(status.view->state, registry_, options_).size();
+      std::vector<NodeInfo> storage_nodes;
+      for (const NodeStatus& node : status.nodes) {
+        if (node.is_alive && node.report.storage) storage_nodes.push_back(node.report.node);
+      }
+      status.spare_storage_count =
+          choose_spare_count(status.view->state.configuration, metadata, storage_nodes);
     }
     if (supervisor_) {
       status.committed_version = supervisor_->get_detector().get_committed_version();
@@ -391,6 +407,8 @@ class Controller final : public ControllerRole {
   RecoveryStatus recovery_status_;
   NodeSessions sessions_{context_, publisher_, history_guard_, recovery_status_};
   StallMonitor stalls_{context_};
+  OutageMonitor outages_;
+  StopAdvisor stop_advisor_{context_};
 
   PlanAcceptances acceptances_;
   uint64_t acceptance_count_ = 0;

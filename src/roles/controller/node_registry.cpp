@@ -10,6 +10,7 @@ namespace cirrus::controller {
 namespace {
 
 constexpr Duration kLinkFaultDuration = 10s;
+constexpr Duration kMinRecentFaultDuration = 5s;
 // Longer than a failed link check, which must outrank a link that is only slow.
 constexpr Duration kSlowLinkRenewalInterval = 1s;
 
@@ -303,8 +304,9 @@ void NodeRegistry::record_fault(NodeId node) {
   NodeRecord& record = entry->second;
   const bool is_repeated = clock_ < record.penalty_expiry + options_.fault_penalty_duration;
   if (!is_repeated) record.fault_count = 0;
-  record.penalty_expiry =
-      clock_ + apply_backoff(options_.fault_penalty_duration, record.fault_count);
+  const Duration duration = apply_backoff(options_.fault_penalty_duration, record.fault_count);
+  record.penalty_expiry = clock_ + duration;
+  record.recent_fault_expiry = clock_ + std::max(kMinRecentFaultDuration, duration / 16);
   ++record.fault_count;
 }
 

@@ -49,6 +49,7 @@ struct NodeRecord {
 
   uint32_t fault_count = 0;
   Duration penalty_expiry{};
+  Duration recent_fault_expiry{};
 
   const RoleHealth* find_role(rpc::ServiceId service) const;
 };
@@ -103,6 +104,10 @@ class NodeRegistry {
   // Makes placement avoid `node` for a time.
   void record_fault(NodeId node);
   uint32_t get_penalty(const NodeRecord& record) const;
+  // Whether the node is in the first part of its penalty, which lasts 5 to 60 s.
+  bool has_just_failed(const NodeRecord& record) const {
+    return clock_ < record.recent_fault_expiry;
+  }
 
   // Call it once `node` has created a log.
   void record_recruited_log(NodeId node);

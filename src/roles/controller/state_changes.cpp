@@ -103,7 +103,7 @@ Status resolve_request(const ClusterStatus& status, const ClusterConfiguration& 
   if (!begins_maintenance(request)) return {};
 
   Maintenance& maintenance = *request.maintenance;
-  CIRRUS_RETURN_IF_ERROR(check_zone_may_stop(status, configuration.maintenance, maintenance.zone));
+  CIRRUS_RETURN_IF_ERROR(check_zone_may_stop(status, configuration.maintenance, maintenance));
   const Version version = status.get_committed_version();
   if (request.maintenance_span != 0) maintenance.end_version = version + request.maintenance_span;
   if (maintenance.end_version > version) return {};
@@ -280,7 +280,7 @@ bool is_request_expired(const ConfigureRequest& request, const ControllerTime& n
 }
 
 bool begins_maintenance(const ConfigureRequest& request) {
-  return request.maintenance.has_value() && !request.maintenance->zone.empty();
+  return request.maintenance.has_value() && get_target(*request.maintenance) != DrainTarget();
 }
 
 // Nodes learn of a revocation only from a view.

@@ -74,6 +74,7 @@ class Distributor final : public Role {
       if (reply.is_ok()) {
         census_.update(reply->nodes, context_.views.get()->state.configuration,
                        context_.runtime.get_time());
+        census_.set_awaited_availability_zones(reply->awaited_availability_zones);
         const bool is_salvage_pending = get_metadata().is_salvage_pending(get_history());
         Task<> step = is_salvage_pending ? salvager_.run_step(reply->nodes) : commit_plans();
         co_await std::move(step);

@@ -70,6 +70,10 @@ class MovePlanner {
       }
       teams_.at(shard.placement.owner).load += shard.load;
     }
+    for (const TeamId id : find_waiting_teams(metadata, census)) teams_.at(id).can_receive = false;
+    if (const TeamId id = find_team_to_dissolve(metadata, census); id != kNoTeam) {
+      dissolve_team(teams_.at(id));
+    }
     std::map<TeamId, double> traffic_by_team;
     for (const auto& [id, team] : teams_) traffic_by_team[id] = team.load.traffic;
     budget.record_traffic(traffic_by_team, get_fair_traffic(), 2 * layout.shard_limit.weight,
@@ -119,6 +123,23 @@ class MovePlanner {
       }
     }
     return result;
+  }
+
+  // A better spread is not worth full disks. The start needs more space than the rest, so that the
+  // moves themselves do not reverse the decision.
+  void dissolve_team(TeamLoad& team) {
+    const bool has_started = team.move_count > 0 || team.idle_shards.empty();
+    if (!has_started && !layout_.is_fully_measured) return;
+    double needed_bytes = 0;
+    for (const PlacedShard* shard : team.idle_shards) needed_bytes += shard->stored_bytes;
+    double spare_bytes = 0;
+    for (const auto& [id, other] : teams_) {
+      if (id != team.id && other.can_receive) spare_bytes += std::max(other.spare_bytes, 0.0);
+    }
+    if (spare_bytes < needed_bytes * (has_started ? 1 : 1.5)) return;
+    CIRRUS_PROBE("a team is evacuated, so that its members can spread another");
+    team.is_evacuating = true;
+    team.can_receive = false;
   }
 
   // Returns kNoTeam unless exactly one other team shares shards with `team`.

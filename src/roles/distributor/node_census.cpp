@@ -31,6 +31,7 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
     if (is_new) last_registration_time_ = now;
     entry.status = status;
     if (status.storage_stall != StorageStall::none) entry.last_stall_time = now;
+    if (status.is_suspect) entry.last_suspect_time = now;
     if (!status.is_alive) continue;
     live_addresses_.insert(status.report.node.address);
     if (is_healthy(status.report.node.id)) entry.last_healthy_time = now;
@@ -89,9 +90,22 @@ bool NodeCensus::has_copy(TeamId team, const TeamMember& member) const {
 
 bool NodeCensus::has_timed_out(const NodeInfo& node) const {
   const Maintenance& maintenance = configuration_.maintenance;
-  const bool is_in_maintenance =
-      node.zone == maintenance.zone && committed_version_ < maintenance.end_version;
+  const bool is_in_maintenance = !maintenance.zone.empty() && node.zone == maintenance.zone &&
+                                 committed_version_ < maintenance.end_version;
   return !is_in_maintenance && get_unhealthy_duration(node.id) > options_.failure_timeout;
+}
+
+bool NodeCensus::is_awaited(TeamId team, const TeamMember& member) const {
+  const NodeInfo& node = member.node;
+  if (node.availability_zone.empty() || !member.is_ready ||
+      get_member_state(team, member) != MemberState::lost || is_superseded(node) ||
+      configuration_.is_drained(node.id)) {
+    return false;
+  }
+  const Maintenance& maintenance = configuration_.maintenance;
+  return std::ranges::count(awaited_availability_zones_, node.availability_zone) > 0 ||
+         (node.availability_zone == maintenance.availability_zone &&
+          committed_version_ < maintenance.end_version);
 }
 
 bool NodeCensus::is_superseded(const NodeInfo& node) const {

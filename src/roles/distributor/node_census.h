@@ -53,6 +53,13 @@ class NodeCensus {
   void update(const std::vector<NodeStatus>& nodes, const ClusterConfiguration& configuration,
               Instant now);
 
+  // See ListNodesReply.
+  void set_awaited_availability_zones(std::vector<std::string> names) {
+    awaited_availability_zones_ = std::move(names);
+  }
+  // Whether the member is lost, but expected to return with its availability zone.
+  bool is_awaited(TeamId team, const TeamMember& member) const;
+
   // Whether the node is alive and not suspect, and for how long it has not been.
   bool is_healthy(NodeId id) const;
   Duration get_unhealthy_duration(NodeId id) const;
@@ -60,6 +67,10 @@ class NodeCensus {
   StorageStall get_stall(NodeId id) const;
   // At most an hour. A spare appears healthy even if the cause of its last stall remains.
   Duration get_time_since_stall(NodeId id) const;
+  // Whether the live node was suspect within `trim_hold_timeout`.
+  bool was_recently_suspect(NodeId id) const {
+    return nodes_.at(id).last_suspect_time > now_ - options_.trim_hold_timeout;
+  }
   // Whether the unhealthy node was due for its release long enough ago for a trim of the logs.
   bool has_outlasted_trim_hold(NodeId id) const {
     return get_unhealthy_duration(id) > options_.trim_hold_timeout + options_.failure_timeout;
@@ -120,6 +131,7 @@ class NodeCensus {
     Instant last_healthy_time;
     Instant hysteresis_end_time = Instant::min();
     Instant last_stall_time = Instant::min();
+    Instant last_suspect_time = Instant::min();
   };
 
   // Nodes that share a disk persist their changes together, but take turns to compact.
@@ -149,6 +161,7 @@ class NodeCensus {
   std::set<Address> live_addresses_;
   std::map<DiskId, WorkingSpace> working_spaces_;
   ClusterConfiguration configuration_;
+  std::vector<std::string> awaited_availability_zones_;
   Version committed_version_ = 0;
   bool have_logs_room_ = true;
   std::optional<Instant> first_update_time_;

@@ -135,7 +135,8 @@ bool ShardMover::keeps_enough_copies(const Metadata& metadata, const Team& sourc
   const CopyCounts destination_copies = census_.count_copies(destination);
   if (source_copies.permits_move_to(destination_copies, false)) return true;
   const std::set<TeamId> teams = find_teams_to_evacuate(metadata, census_);
-  const bool is_repair = teams.contains(source.id) && !teams.contains(destination.id);
+  const bool is_repair = teams.contains(source.id) && !teams.contains(destination.id) &&
+                         !find_waiting_teams(metadata, census_).contains(destination.id);
   return source_copies.permits_move_to(destination_copies, is_repair);
 }
 

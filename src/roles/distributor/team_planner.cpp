@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "cluster/placement_policy.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -19,14 +20,33 @@ bool is_stalled_joiner(const TeamMember& member, const NodeCensus& census) {
          !census.get_configuration().is_drained(member.node.id);
 }
 
-// The zones of the members that are expected to stay in the team.
-std::set<std::string> get_staying_zones(const Team& team, const NodeCensus& census) {
-  std::set<std::string> zones;
+// The members that are expected to stay in the team. Those that await their availability zone are
+// at most a minority, because the logs are trimmed only while a majority has copies.
+std::vector<NodeInfo> list_staying_members(const Team& team, const NodeCensus& census) {
+  std::vector<NodeInfo> nodes;
+  size_t awaited_count = 0;
   for (const TeamMember& member : team.members) {
     const MemberState state = census.get_member_state(team.id, member);
-    if (state != leaving && state != lost) zones.insert(member.node.zone);
+    const bool is_awaited = census.is_awaited(team.id, member) &&
+                            2 * ++awaited_count < census.get_configuration().replica_count;
+    if (is_awaited || (state != leaving && state != lost)) nodes.push_back(member.node);
   }
-  return zones;
+  return nodes;
+}
+
+std::set<std::string> get_staying_zones(const Team& team, const NodeCensus& census) {
+  return list_zones(list_staying_members(team, census));
+}
+
+void remove_zone(const std::string& zone, std::vector<NodeInfo>& nodes) {
+  std::erase_if(nodes, [&](const NodeInfo& node) { return node.zone == zone; });
+}
+
+// Whether the team has no replacement under way, and needs none.
+bool is_settled(const Team& team, const NodeCensus& census) {
+  const size_t replica_count = census.get_configuration().replica_count;
+  return team.members.size() == replica_count &&
+         census.count_members(team, {serving}) == replica_count;
 }
 
 // The disk space that a new member needs for its copy.
@@ -89,37 +109,32 @@ class TeamPlanner {
   }
 
   Changes plan() {
-    size_t reserved_spare_count = choose_spare_count();
+    size_t reserved_spare_count =
+        choose_spare_count(census_.get_configuration(), metadata_, list_live_nodes());
+    std::vector<Team> teams;
     for (const auto& [id, current_team] : metadata_.get_teams()) {
-      Team team = current_team;
+      Team& team = teams.emplace_back(current_team);
       refresh_members(team);
       remove_replaced_members(team);
       add_replacements(team);
       add_larger_member(team);
       update_fullness(team);
       reserved_spare_count += census_.count_members(team, {down});
-      if (team != current_team) changes_.emplace_back(PutTeam{team});
+    }
+    // The repairs of all teams have had the first choice of the spares.
+    for (Team& team : teams) {
+      add_spreading_member(team);
+      if (team != *metadata_.find_team(team.id)) changes_.emplace_back(PutTeam{std::move(team)});
     }
     if (census_.have_registrations_settled()) form_teams(reserved_spare_count);
     return std::move(changes_);
   }
 
  private:
-  // A spare restores a copy with a sixth of the bytes of an evacuation and its reversal. So the
-  // automatic count covers two zones, as far as whole teams' worth of nodes fit into a twentieth of
-  // the nodes. Once a team has been evacuated it is a tenth, so that its shards do not move back.
-  size_t choose_spare_count() const {
-    if (const uint32_t count = census_.get_configuration().spare_storage_count) return count;
-    const std::vector<const NodeReport*> nodes = census_.list_live_nodes();
-    std::map<std::string_view, size_t> zone_sizes;
-    size_t max_zone_size = 0;
-    for (const NodeReport* report : nodes) {
-      max_zone_size = std::max(max_zone_size, ++zone_sizes[report->node.zone]);
-    }
-    const bool has_removed_team =
-        metadata_.get_next_team_id() - kFirstTeamId > metadata_.get_teams().size();
-    const size_t idle_team_count = nodes.size() / replica_count_ / (has_removed_team ? 10 : 20);
-    return std::min(2 * max_zone_size, idle_team_count * replica_count_);
+  std::vector<NodeInfo> list_live_nodes() const {
+    std::vector<NodeInfo> nodes;
+    for (const NodeReport* report : census_.list_live_nodes()) nodes.push_back(report->node);
+    return nodes;
   }
 
   void refresh_members(Team& team) const {
@@ -131,18 +146,31 @@ class TeamPlanner {
     }
   }
 
+  // Returns up to `replica_count` serving members in distinct zones. It prefers those with space,
+  // then the best spread, and then the older ones.
+  std::vector<NodeInfo> select_kept_members(const Team& team) const {
+    std::vector<NodeInfo> kept_nodes;
+    const auto get_rank = [&](const TeamMember& member) {
+      return std::pair(lacks_space(team, member), count_colocated_members(kept_nodes, member.node));
+    };
+    while (kept_nodes.size() < replica_count_) {
+      const TeamMember* best = nullptr;
+      for (const TeamMember& member : team.members) {
+        if (census_.get_member_state(team.id, member) != serving ||
+            is_zone_used(kept_nodes, member.node)) {
+          continue;
+        }
+        if (best == nullptr || get_rank(member) < get_rank(*best)) best = &member;
+      }
+      if (best == nullptr) break;
+      kept_nodes.push_back(best->node);
+    }
+    return kept_nodes;
+  }
+
   // A copy is deleted only while `replica_count` other members in distinct zones have theirs.
   void remove_replaced_members(Team& team) const {
-    std::vector<TeamMember> candidates = team.members;
-    std::ranges::stable_partition(candidates, [&](const auto& m) { return !lacks_space(team, m); });
-    std::set<std::string> zones;
-    std::set<NodeId> kept_nodes;
-    for (const TeamMember& member : candidates) {
-      if (census_.get_member_state(team.id, member) == serving && zones.size() < replica_count_ &&
-          zones.insert(member.node.zone).second) {
-        kept_nodes.insert(member.node.id);
-      }
-    }
+    const std::vector<NodeInfo> kept_nodes = select_kept_members(team);
     const bool is_replicated = kept_nodes.size() == replica_count_;
     const bool has_full_member =
         std::ranges::any_of(team.members, [&](const auto& m) { return lacks_space(team, m); });
@@ -152,7 +180,11 @@ class TeamPlanner {
                                     !is_stalled_joiner(member, census_);
       const bool is_joining = !member.is_ready && state == copying;
       if (!is_replicated) return is_failed_joiner && !kept_nodes.empty();
-      return !kept_nodes.contains(member.node.id) && !(has_full_member && is_joining);
+      const bool is_needed_joiner =
+          is_joining &&
+          (has_full_member || find_member_to_replace(kept_nodes, member.node) != nullptr);
+      return std::ranges::count(kept_nodes, member.node.id, &NodeInfo::id) == 0 &&
+             !is_needed_joiner;
     });
     CIRRUS_ASSERT(!team.members.empty(), "team {} would lose its last member", team.id);
   }
@@ -179,22 +211,22 @@ class TeamPlanner {
         (std::ranges::any_of(team.members, delays_next_joiner) || !has_ready_copy(team))) {
       return;
     }
-    std::set<std::string> zones = get_staying_zones(team, census_);
+    std::vector<NodeInfo> nodes = list_staying_members(team, census_);
     for (const TeamMember& member : team.members) {
       const auto is_successor = [&](const TeamMember& other) {
         return other.node.zone == member.node.zone && !is_full(team, other) &&
                census_.get_member_state(team.id, other) == copying;
       };
       if (is_full(team, member) && std::ranges::none_of(team.members, is_successor)) {
-        zones.erase(member.node.zone);
+        remove_zone(member.node.zone, nodes);
       }
     }
-    while (zones.size() < replica_count_) {
-      const NodeReport* spare = take_spare(zones, estimate_copy_bytes(team, census_));
+    while (list_zones(nodes).size() < replica_count_) {
+      const NodeReport* spare = take_spare(nodes, estimate_copy_bytes(team, census_));
       if (spare == nullptr) return;
       if (is_at_joiner_limit()) team.members.erase(std::ranges::find_if(team.members, is_stalled));
       CIRRUS_PROBE("a spare joins a team");
-      zones.insert(spare->node.zone);
+      nodes.push_back(spare->node);
       team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
     }
   }
@@ -203,16 +235,30 @@ class TeamPlanner {
   void add_larger_member(Team& team) {
     const auto member =
         std::ranges::find_if(team.members, [&](const auto& m) { return lacks_space(team, m); });
-    if (member == team.members.end() || team.members.size() != replica_count_ ||
-        census_.count_members(team, {serving}) != replica_count_) {
-      return;
-    }
+    if (member == team.members.end() || !is_settled(team, census_)) return;
     const NodeReport& report = *census_.find_live_node(member->node.id);
-    std::set<std::string> zones = get_staying_zones(team, census_);
-    zones.erase(member->node.zone);
+    std::vector<NodeInfo> nodes = list_staying_members(team, census_);
+    remove_zone(member->node.zone, nodes);
     const int64_t needed_bytes =
         static_cast<int64_t>(report.storage->stored_bytes) + 3 * census_.get_release_bytes(report);
-    if (const NodeReport* spare = take_spare(zones, needed_bytes)) {
+    if (const NodeReport* spare = take_spare(nodes, needed_bytes)) {
+      team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
+    }
+  }
+
+  // Starts to replace one member if a spare would lower the team's skew. A spare that would itself
+  // have to be replaced, as a suspect or for its lack of space, does not qualify.
+  void add_spreading_member(Team& team) {
+    const std::vector<NodeInfo> nodes = list_nodes(team.members);
+    if (compute_skew(nodes) == 0 || !is_settled(team, census_)) return;
+    const int64_t byte_count = estimate_copy_bytes(team, census_);
+    const auto is_suitable = [&](const NodeReport& spare) {
+      return find_member_to_replace(nodes, spare.node) != nullptr &&
+             !census_.was_recently_suspect(spare.node.id) &&
+             has_space_for_copy(spare, byte_count + 3 * census_.get_release_bytes(spare), census_);
+    };
+    if (const NodeReport* spare = take_spare(nodes, byte_count, false, is_suitable)) {
+      CIRRUS_PROBE("a spare joins a team from another availability zone");
       team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
     }
   }
@@ -245,14 +291,19 @@ class TeamPlanner {
     return partner_zones;
   }
 
-  // Takes a spare outside `used_zones` with room for `byte_count`. It prefers one that other
-  // incomplete teams cannot use. It also avoids a second team on the same two machines: after the
-  // loss of one, the survivor on the other could not repair that team. A spare that has stalled
-  // comes last, unless a new team would then leave other nodes unused.
-  const NodeReport* take_spare(const std::set<std::string>& used_zones, int64_t byte_count,
-                               bool is_team_new = false) {
+  // Takes a spare that may join `members`, has room for `byte_count`, and spreads them best. Then
+  // it prefers one that other incomplete teams cannot use. It also avoids a second team on the same
+  // two machines: after the loss of one, the survivor on the other could not repair that team. A
+  // spare that has stalled comes last, unless a new team would then leave other nodes unused.
+  const NodeReport* take_spare(NodeSpan members, int64_t byte_count, bool is_team_new = false,
+                               const std::function<bool(const NodeReport&)>& is_suitable = {}) {
+    const std::set<std::string> used_zones = list_zones(members);
     std::map<std::string_view, size_t> zone_sizes;
-    for (const NodeReport* spare : spares_) ++zone_sizes[spare->node.zone];
+    std::map<std::string_view, size_t> availability_zone_sizes;
+    for (const NodeReport* spare : spares_) {
+      ++zone_sizes[spare->node.zone];
+      ++availability_zone_sizes[spare->node.availability_zone];
+    }
     // A zone this large must be in each further team, or nodes would be left over.
     const bool has_large_zone = std::ranges::any_of(zone_sizes, [&](const auto& entry) {
       return entry.second >= (spares_.size() + used_zones.size()) / replica_count_;
@@ -262,6 +313,8 @@ class TeamPlanner {
       const std::string& zone = spare->node.zone;
       const Duration time_since_stall = census_.get_time_since_stall(spare->node.id);
       return std::tuple(is_team_new ? Duration() : time_since_stall,
+                        -static_cast<int64_t>(count_colocated_members(members, spare->node)),
+                        is_team_new ? availability_zone_sizes[spare->node.availability_zone] : 0,
                         incomplete_team_zones_.count(zone), has_large_zone ? zone_sizes[zone] : 0,
                         time_since_stall, -static_cast<int64_t>(partner_zones.count(zone)),
                         zone_sizes[zone]);
@@ -269,7 +322,8 @@ class TeamPlanner {
     const NodeReport* best = nullptr;
     for (const NodeReport* spare : spares_) {
       const bool has_room = has_space_for_copy(*spare, byte_count, census_);
-      if (!has_room || used_zones.contains(spare->node.zone)) continue;
+      if (!has_room || is_zone_used(members, spare->node)) continue;
+      if (is_suitable && !is_suitable(*spare)) continue;
       if (best == nullptr || get_rank(spare) > get_rank(best)) {
         best = spare;
       }
@@ -278,23 +332,40 @@ class TeamPlanner {
     return best;
   }
 
+  // An availability zone that is down still counts, so that its outage forms no team without it.
+  size_t compute_new_team_limit() const {
+    std::vector<NodeInfo> nodes = list_live_nodes();
+    for (const auto& [id, team] : metadata_.get_teams()) {
+      std::ranges::copy(list_staying_members(team, census_), std::back_inserter(nodes));
+    }
+    std::erase_if(nodes, [&](const NodeInfo& node) {
+      return census_.get_configuration().is_drained(node.id);
+    });
+    return compute_availability_zone_limit(replica_count_, nodes);
+  }
+
   void form_teams(size_t reserved_spare_count) {
     const bool is_new_cluster = metadata_.get_teams().empty();
     std::vector<TeamId> new_teams;
     while (spares_.size() >= replica_count_ + reserved_spare_count ||
            (is_new_cluster && new_teams.empty())) {
       Team team{.id = static_cast<TeamId>(next_ids_.team_id + new_teams.size())};
-      std::set<std::string> zones;
-      while (zones.size() < replica_count_) {
-        const NodeReport* spare = take_spare(zones, 0, true);
+      const size_t limit =
+          is_new_cluster && new_teams.empty() ? replica_count_ : compute_new_team_limit();
+      std::vector<NodeInfo> nodes;
+      const auto is_within_limit = [&](const NodeReport& spare) {
+        return count_colocated_members(nodes, spare.node) < limit;
+      };
+      while (nodes.size() < replica_count_) {
+        const NodeReport* spare = take_spare(nodes, 0, true, is_within_limit);
         if (spare == nullptr) break;
-        zones.insert(spare->node.zone);
+        nodes.push_back(spare->node);
         team.members.push_back({.node = spare->node, .is_ready = true, .boot_id = spare->boot_id});
       }
-      if (zones.size() < replica_count_) break;
+      if (nodes.size() < replica_count_) break;
       if (!is_new_cluster) team.unannounced_name = Bytes();
       new_teams.push_back(team.id);
-      zones_by_team_.push_back(std::move(zones));
+      zones_by_team_.push_back(list_zones(nodes));
       changes_.emplace_back(PutTeam{std::move(team)});
     }
     if (is_new_cluster && !new_teams.empty()) initialize_key_space(new_teams);
@@ -353,6 +424,45 @@ std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCens
     return get_staying_zones(*metadata.find_team(id), census) == kept_zones;
   });
   return teams;
+}
+
+std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeCensus& census) {
+  std::set<TeamId> teams;
+  bool has_complete_team = false;
+  for (const auto& [id, team] : metadata.get_teams()) {
+    const size_t zone_count = get_staying_zones(team, census).size();
+    const size_t replica_count = census.get_configuration().replica_count;
+    const size_t awaited_count = std::ranges::count_if(
+        team.members, [&](const TeamMember& member) { return census.is_awaited(team.id, member); });
+    if (zone_count >= replica_count + awaited_count) {
+      has_complete_team = true;
+    } else if (awaited_count > 0) {
+      teams.insert(id);
+    }
+  }
+  return has_complete_team ? teams : std::set<TeamId>();
+}
+
+TeamId find_team_to_dissolve(const Metadata& metadata, const NodeCensus& census) {
+  std::map<TeamId, std::vector<NodeInfo>> teams;
+  for (const auto& [id, team] : metadata.get_teams()) {
+    if (!is_settled(team, census)) return kNoTeam;
+    teams[id] = list_nodes(team.members);
+  }
+  std::pair<size_t, TeamId> best_donor{0, kNoTeam};
+  std::optional<std::vector<const NodeReport*>> spares;
+  for (const auto& [id, nodes] : teams) {
+    if (compute_skew(nodes) == 0) continue;
+    if (!spares.has_value()) spares = census.get_spares(metadata);
+    for (const NodeReport* spare : *spares) {
+      if (find_member_to_replace(nodes, spare->node) != nullptr) return kNoTeam;
+    }
+    for (const auto& [donor_id, donor] : teams) {
+      if (donor_id == id || !should_exchange_members(nodes, donor)) continue;
+      best_donor = std::max(best_donor, {compute_skew(donor), donor_id});
+    }
+  }
+  return best_donor.second;
 }
 
 std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata) {

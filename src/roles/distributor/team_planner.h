@@ -15,15 +15,23 @@ struct NextIds {
   uint64_t tenant_number = 0;
 };
 
-// Returns the changes that form teams from free nodes, add spares to teams that lack a member,
-// and remove members whose replacements are durable. On a new cluster they also divide the key
-// space among the first teams and create the default tenant.
+// Returns the changes that form teams from free nodes, add spares to teams that lack a member or
+// could spread better, and remove members whose replacements are durable. On a new cluster they
+// also divide the key space among the first teams and create the default tenant.
 Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, NextIds next_ids,
                           Random& random);
 
 // Returns the teams that lack a member which no spare replaces, and whose shards must therefore
 // move. It never returns all teams: the nodes of the emptied ones then repair the others.
 std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCensus& census);
+
+// Returns the teams that await a member with its availability zone, unless no team is complete.
+// They receive no shards.
+std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeCensus& census);
+
+// Returns a team whose members, as spares, would lower the skew of another, or kNoTeam. That is the
+// last resort: every team is replicated, and no spare would lower any skew.
+TeamId find_team_to_dissolve(const Metadata& metadata, const NodeCensus& census);
 
 // Maps each owner of moving shards to the one of their destinations that may receive its member.
 std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata);

@@ -26,6 +26,7 @@ struct FaultKind {
 std::span<const FaultKind> get_process_faults();
 std::span<const FaultKind> get_network_faults();
 std::span<const FaultKind> get_disk_faults();
+std::span<const FaultKind> get_availability_zone_faults();
 
 // These wait for one step of a protocol.
 std::span<const FaultKind> get_aimed_faults();

@@ -100,8 +100,8 @@ void FaultContext::provoke_recovery() {
   }
 }
 
-void FaultContext::restart_later(Process& process) {
-  end_fault_after(draw_duration(), [this, &process] {
+void FaultContext::restart_after(Process& process, Duration delay) {
+  end_fault_after(delay, [this, &process] {
     if (!process.is_running() && std::ranges::count(get_nodes_and_clients(), &process) > 0) {
       process.restart();
     }

@@ -38,7 +38,8 @@ class FaultContext {
   void provoke_recovery();
 
   // Restarts `process` later, unless it is running by then or its machine has been destroyed.
-  void restart_later(Process& process);
+  void restart_later(Process& process) { restart_after(process, draw_duration()); }
+  void restart_after(Process& process, Duration delay);
 
   // Cuts the power of `processes`, and restarts each one later.
   void interrupt_power(const ProcessList& processes);

@@ -33,8 +33,9 @@ FaultMix FaultMix::draw(Random& random, FaultLevel level) {
                random.draw_element(kTriggerProbabilities)};
   const double inclusion_probability = random.draw_element(kInclusionProbabilities);
   while (mix.kinds.empty() && level != FaultLevel::none) {
-    for (const auto catalog : {get_process_faults(), get_network_faults(), get_disk_faults(),
-                               get_aimed_faults(), get_operator_actions()}) {
+    for (const auto catalog :
+         {get_process_faults(), get_network_faults(), get_disk_faults(), get_aimed_faults(),
+          get_operator_actions(), get_availability_zone_faults()}) {
       for (const FaultKind& kind : catalog) {
         if (kind.level > level || !random.draw_boolean(inclusion_probability)) continue;
         mix.kinds.insert(mix.kinds.end(), random.draw_between(1, 3), kind);

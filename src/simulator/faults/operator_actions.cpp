@@ -74,8 +74,9 @@ bool replace_machine(FaultContext& context, Process& target) {
   if (context.cluster.get_machines().size() >= kMaxMachineCount) return false;
   if (!context.budget.try_lose_data(machine.zone)) return false;
   context.destroy_machine(machine);
-  context.end_fault_after(context.draw_duration(),
-                          [&context, &machine] { context.cluster.add_machine(machine.layout); });
+  context.end_fault_after(context.draw_duration(), [&context, &machine] {
+    context.cluster.add_machine(machine.layout, machine.availability_zone);
+  });
   return true;
 }
 

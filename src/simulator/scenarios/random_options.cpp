@@ -108,6 +108,9 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.world.disk.compaction_bytes_per_second =
       draw_one_of<int64_t>(random, {4 * kKibibyte, 256 * kKibibyte, 48 * kMebibyte});
   randomize_some(random, 0.9, *roles.backup);
+  options.availability_zone_count = draw_one_of<size_t>(random, {0, 0, 0, 0, 0, 0, 2, 3, 3, 3, 4});
+  // A permanent failure may be that of a whole availability zone, and must be repaired in time.
+  roles.controller->availability_zone_outage_timeout = random.draw_duration(20s, 40s);
   return options;
 }
 

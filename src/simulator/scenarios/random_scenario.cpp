@@ -9,6 +9,7 @@
 #include "simulator/checks/register_invariants.h"
 #include "simulator/checks/replica_comparison.h"
 #include "simulator/checks/retry_invariants.h"
+#include "simulator/checks/spread_check.h"
 #include "simulator/checks/storage_invariants.h"
 #include "simulator/faults/fault_injector.h"
 #include "simulator/faults/recovery_commands.h"
@@ -194,6 +195,24 @@ class RandomRun {
                       describe_shortfall());
     }
     wait_for_repair("the faults have ended");
+    wait_for_spread();
+  }
+
+  void wait_for_spread() {
+    if (std::ranges::all_of(cluster_.get_machines(), &std::string::empty,
+                            &Machine::availability_zone))
+      return;
+    Status status;
+    const auto is_spread = [&] {
+      const ClusterSnapshot snapshot = cluster_.inspect_with_metadata();
+      status = snapshot.check_full_replication();
+      if (status.is_ok()) status = check_spread(snapshot);
+      if (!status.is_ok()) world_.run_for(500ms);
+      return status.is_ok();
+    };
+    if (has_failed() || wait_until(is_spread)) return;
+    violations_.add("liveness: not spread over the availability zones: {}",
+                    status.get_error().message);
   }
 
   void run_early_script() {

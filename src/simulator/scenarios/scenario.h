@@ -57,6 +57,10 @@ RunResult run_large_fleet_scenario(const RunRequest& request);
 // sequencer.
 RunResult run_unbatched_fleet_scenario(const RunRequest& request);
 
+// Measures the latency on three availability zones with round trips of 0, 1 and 2 ms between them,
+// and the outage after the power loss of one and of a further log machine.
+RunResult run_availability_zone_scenario(const RunRequest& request);
+
 // Checks that the cost model reproduces a real fleet's throughput and cores by role within 25%.
 RunResult run_calibration_scenario(const RunRequest& request);
 

@@ -38,6 +38,8 @@ type Options struct {
 	Timeout time.Duration
 	// HasExtendedFaults adds extendedFaults to each round.
 	HasExtendedFaults bool
+	// HasAvailabilityZones spreads the nodes over three, and adds availabilityZoneFaults.
+	HasAvailabilityZones bool
 }
 
 type node struct {
@@ -78,6 +80,10 @@ type status struct {
 	RoleCounts struct {
 		LogGroup int `json:"log_group"`
 	} `json:"role_counts"`
+	FaultTolerance struct {
+		AvailabilityZones          int `json:"availability_zones"`
+		ZonesAfterAvailabilityZone int `json:"zones_after_availability_zone"`
+	} `json:"fault_tolerance"`
 	Generation              int64
 	RetainedGenerationCount int   `json:"retained_generation_count"`
 	CommittedVersion        int64 `json:"committed_version"`
@@ -166,9 +172,11 @@ func (c *Cluster) getStatus() status {
 
 // waitUntilHealthy waits for full replication, in a status that includes every current process.
 func (c *Cluster) waitUntilHealthy() error {
-	return c.waitForStatus("fully replicated", func(current status) bool {
-		return current.Available && current.FullyReplicated && len(c.findNodes(current, "")) == len(c.nodes)
-	})
+	return c.waitForStatus("fully replicated", c.isHealthy)
+}
+
+func (c *Cluster) isHealthy(current status) bool {
+	return current.Available && current.FullyReplicated && len(c.findNodes(current, "")) == len(c.nodes)
 }
 
 // waitForStatus polls until isExpected returns true. The error after a timeout names condition.
@@ -300,6 +308,9 @@ func (c *Cluster) startStoppedNodes() error {
 		command := exec.Command(c.options.Executable, "server", "--cluster-file", c.GetClusterFile(),
 			"--listen", n.listenAddress, "--public-address", n.proxy.Addr().String(),
 			"--data-directory", n.directory, "--zone", n.name, "--memory", "256MiB")
+		if c.options.HasAvailabilityZones {
+			command.Args = append(command.Args, "--availability-zone", getAvailabilityZone(index))
+		}
 		child, err := process.StartProcess(command, n.directory+".log")
 		if err != nil {
 			return err

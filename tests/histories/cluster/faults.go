@@ -61,6 +61,9 @@ func (c *Cluster) InjectFaults(clients []*process.Process, seed int64, duration 
 		c.network.setProcessID(len(c.nodes)+index, client.GetID())
 	}
 	faults := append(append([]fault(nil), transientFaults...), exclusiveFaults...)
+	if c.options.HasAvailabilityZones {
+		faults = append(faults, availabilityZoneFaults...)
+	}
 	if c.options.HasExtendedFaults {
 		faults = append(faults, extendedFaults...)
 	}

@@ -3,44 +3,72 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/probe.h"
+#include "cluster/placement_policy.h"
+
 namespace cirrus::controller {
 namespace {
 
-// A node may have restarted in another zone than the one in which it became a member.
-const std::string& get_current_zone(const NodeInfo& member, const NodeRegistry& registry) {
+// A node may have restarted with other labels than those with which it became a member.
+const NodeInfo& get_current_node(const NodeInfo& member, const NodeRegistry& registry) {
   const NodeRecord* record = registry.find_node(member.id);
-  return record == nullptr ? member.zone : record->report.node.zone;
+  return record == nullptr ? member : record->report.node;
 }
 
-bool is_zone_taken(const NodeInfo& node, const std::vector<NodeInfo>& members,
-                   const NodeRegistry& registry) {
-  return std::ranges::any_of(members, [&](const NodeInfo& member) {
-    return get_current_zone(member, registry) == get_current_zone(node, registry);
-  });
+std::vector<NodeInfo> list_current_nodes(std::vector<NodeInfo> members,
+                                         const NodeRegistry& registry) {
+  for (NodeInfo& member : members) member = get_current_node(member, registry);
+  return members;
 }
 
-const NodeRecord* find_new_coordinator(const std::vector<NodeInfo>& members,
-                                       const ClusterState& state, const NodeRegistry& registry) {
-  const ClusterConfiguration& configuration = state.configuration;
-  // Recovery syncs the coordinators' disks, so it prefers disks that are otherwise idle.
-  const auto get_rank = [&](const NodeRecord& record) {
-    const NodeCapabilities& capabilities = record.report.capabilities;
-    return std::tuple(registry.get_penalty(record), capabilities.storage, capabilities.log);
-  };
-  const NodeRecord* best = nullptr;
+// Returns the nodes that may become coordinators, the best first.
+std::vector<NodeInfo> list_candidates(const ClusterState& state, const NodeRegistry& registry) {
+  std::vector<const NodeRecord*> records;
   for (const auto& [id, record] : registry.get_records()) {
-    const NodeInfo& node = record.report.node;
+    if (!registry.is_alive(record) || registry.is_suspect(record)) continue;
+    if (state.configuration.is_drained(id) || record.report.is_stopping) continue;
+    // Its register may belong to an abandoned history.
+    if (record.report.newest_generation > get_last_generation(state)) continue;
+    records.push_back(&record);
+  }
+  // Recovery syncs the coordinators' disks, so it prefers disks that are otherwise idle.
+  std::ranges::stable_sort(records, {}, [&](const NodeRecord* record) {
+    const NodeCapabilities& capabilities = record->report.capabilities;
+    return std::tuple(registry.get_penalty(*record), capabilities.storage, capabilities.log);
+  });
+  std::vector<NodeInfo> nodes;
+  nodes.reserve(records.size());
+  for (const NodeRecord* record : records) nodes.push_back(record->report.node);
+  return nodes;
+}
+
+const NodeInfo* find_new_coordinator(const std::vector<NodeInfo>& members, NodeSpan candidates,
+                                     const NodeRegistry& registry) {
+  const std::vector<NodeInfo> current_nodes = list_current_nodes(members, registry);
+  const NodeInfo* best = nullptr;
+  for (const NodeInfo& node : candidates) {
     const bool is_excluded = std::ranges::any_of(members, [&](const NodeInfo& member) {
       return member.id == node.id || member.address == node.address;
     });
-    if (is_excluded || is_zone_taken(node, members, registry)) continue;
-    if (!registry.is_alive(record) || registry.is_suspect(record)) continue;
-    if (configuration.is_drained(id) || record.report.is_stopping) continue;
-    // Its register may belong to an abandoned history.
-    if (record.report.newest_generation > get_last_generation(state)) continue;
-    if (best == nullptr || get_rank(record) < get_rank(*best)) best = &record;
+    if (is_excluded || is_zone_used(current_nodes, node)) continue;
+    if (best == nullptr || count_colocated_members(current_nodes, node) <
+                               count_colocated_members(current_nodes, *best)) {
+      best = &node;
+    }
   }
   return best;
+}
+
+// Replaces members for as long as that lowers the skew.
+void spread_coordinators(NodeSpan candidates, const NodeRegistry& registry,
+                         std::vector<NodeInfo>& members) {
+  while (const NodeInfo* candidate = find_new_coordinator(members, candidates, registry)) {
+    const std::vector<NodeInfo> current_nodes = list_current_nodes(members, registry);
+    const NodeInfo* replaced = find_member_to_replace(current_nodes, *candidate);
+    if (replaced == nullptr) return;
+    CIRRUS_PROBE("a coordinator moves to another availability zone");
+    *std::ranges::find(members, replaced->id, &NodeInfo::id) = *candidate;
+  }
 }
 
 // A wiped node returns with a new id at its old address. The member is then gone for good, and
@@ -61,6 +89,14 @@ bool can_take_over(const std::vector<NodeInfo>& members, const NodeRegistry& reg
   return working_count >= std::min(members.size(), members.size() / 2 + 2);
 }
 
+bool may_return(const NodeInfo& member, const ClusterConfiguration& configuration,
+                const NodeRegistry& registry, const ControllerOptions& options) {
+  const bool is_failing_now = !registry.is_alive(member.id) || registry.has_hung_disk(member.id);
+  return !configuration.is_drained(member.id) &&
+         (!is_failing_now ||
+          registry.get_unhealthy_duration(member.id) < options.coordinator_removal_timeout);
+}
+
 // Fills the vacancies in `members` from `unsound_members`. A member that may yet return is better
 // than none. Next come drained members, which can vote. An even set needs as many votes as the next
 // larger one, so the removal that leads to it would only discard the vote of a member that returns.
@@ -69,14 +105,9 @@ void keep_unsound_members(const ClusterState& state, const NodeRegistry& registr
                           std::vector<NodeInfo>& members) {
   const ClusterConfiguration& configuration = state.configuration;
   const size_t current_count = state.coordinators.size();
-  const auto may_return = [&](const NodeInfo& member) {
-    const bool is_failing_now = !registry.is_alive(member.id) || registry.has_hung_disk(member.id);
-    return !configuration.is_drained(member.id) &&
-           (!is_failing_now ||
-            registry.get_unhealthy_duration(member.id) < options.coordinator_removal_timeout);
-  };
   std::ranges::sort(unsound_members, {}, [&](const NodeInfo& member) {
-    return std::tuple(!may_return(member), !registry.is_alive(member.id), member.id);
+    return std::tuple(!may_return(member, configuration, registry, options),
+                      !registry.is_alive(member.id), member.id);
   });
   const size_t min_count = std::min<size_t>(configuration.replica_count, current_count);
   for (const NodeInfo& member : unsound_members) {
@@ -87,9 +118,31 @@ void keep_unsound_members(const ClusterState& state, const NodeRegistry& registr
     });
     const bool makes_count_odd = members.size() % 2 == 0 && !configuration.is_drained(member.id) &&
                                  !has_successor(member, registry);
-    const size_t max_count = may_return(member) || makes_count_odd ? current_count : min_count;
+    const size_t max_count = may_return(member, configuration, registry, options) || makes_count_odd
+                                 ? current_count
+                                 : min_count;
     if (!is_superseded && members.size() < max_count) members.push_back(member);
   }
+}
+
+// A set that has grown for the availability zones needs no failed member to stay odd: one vote
+// fewer tolerates as many failures, and lets the cluster be fully replicated.
+void shrink_spread_set(const ClusterState& state, const NodeRegistry& registry,
+                       const ControllerOptions& options, std::vector<NodeInfo>& members) {
+  const size_t min_count = 2 * state.configuration.replica_count - 1;
+  if (members.size() <= min_count ||
+      list_availability_zones(list_current_nodes(members, registry)).empty()) {
+    return;
+  }
+  std::erase_if(members, [&](const NodeInfo& member) {
+    return !may_return(member, state.configuration, registry, options);
+  });
+  if (members.size() % 2 == 1) return;
+  const std::vector<NodeInfo> nodes = list_current_nodes(members, registry);
+  const auto removed = std::ranges::max_element(nodes, {}, [&](const NodeInfo& node) {
+    return std::pair(!registry.is_alive(node.id), count_colocated_members(nodes, node));
+  });
+  members.erase(members.begin() + (removed - nodes.begin()));
 }
 
 }  // namespace
@@ -107,7 +160,9 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
         registry.get_unhealthy_duration(member.id) < options.coordinator_replacement_timeout;
     if (!is_sound) {
       unsound_members.push_back(std::move(member));
-    } else if (configuration.replica_count > 1 && is_zone_taken(member, members, registry)) {
+    } else if (configuration.replica_count > 1 &&
+               is_zone_used(list_current_nodes(members, registry),
+                            get_current_node(member, registry))) {
       // The loss of one zone must cost one vote only.
       redundant_members.push_back(std::move(member));
     } else {
@@ -119,15 +174,25 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
   // A new zone may be the only possible replacement of a member that has just failed.
   const bool may_grow = std::ranges::all_of(
       members, [&](const NodeInfo& member) { return registry.is_alive(member.id); });
+  const std::vector<NodeInfo> candidates = list_candidates(state, registry);
   const size_t target_count =
-      std::max<size_t>(may_grow ? 2 * configuration.replica_count - 1 : 0, current_count);
+      std::max(may_grow ? choose_coordinator_count(configuration.replica_count, candidates) : 0,
+               current_count);
   while (members.size() < target_count) {
-    const NodeRecord* record = find_new_coordinator(members, state, registry);
-    if (record == nullptr) break;
-    members.push_back(record->report.node);
+    const NodeInfo* node = find_new_coordinator(members, candidates, registry);
+    if (node == nullptr) break;
+    members.push_back(*node);
+  }
+  if (may_grow) {
+    // An unlabelled candidate would hide the labelled ones, and is not known to lower the skew.
+    std::vector<NodeInfo> labelled_candidates = candidates;
+    std::erase_if(labelled_candidates,
+                  [](const NodeInfo& node) { return node.availability_zone.empty(); });
+    spread_coordinators(labelled_candidates, registry, members);
   }
 
   keep_unsound_members(state, registry, options, std::move(unsound_members), members);
+  shrink_spread_set(state, registry, options, members);
   for (const NodeInfo& member : redundant_members) {
     if (members.size() < configuration.replica_count) members.push_back(member);
   }

@@ -87,6 +87,14 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
   return roles;
 }
 
+size_t compute_log_skew(const std::vector<LogGroup>& log_groups) {
+  size_t skew = 0;
+  for (const LogGroup& group : log_groups) {
+    skew = std::max(skew, compute_skew(list_nodes(group.replicas)));
+  }
+  return skew;
+}
+
 Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
                      NodeId controller)
     : registry_(registry), configuration_(configuration) {
@@ -100,6 +108,7 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
     candidates_[id] = {.record = &record,
                        .has_hung_disk = registry.has_hung_disk(id),
                        .has_wrong_clock = clocks.has_wrong_clock(record.report),
+                       .has_just_failed = registry.has_just_failed(record),
                        .is_slow = registry.get_speeds().is_slow(id),
                        .is_avoided = registry.get_speeds().is_avoided(id),
                        .link_faults = registry.get_link_faults(record),
@@ -219,7 +228,7 @@ Status Placement::place_stateless_roles(RoleKind kind, uint32_t count, Random& r
 Result<LogGroup> Placement::place_log_group(Random& random) {
   LogGroup group;
   while (group.replicas.size() < configuration_.replica_count) {
-    const Candidate* candidate = find_best_candidate(RoleKind::log, group.replicas);
+    const Candidate* candidate = find_best_candidate(RoleKind::log, list_nodes(group.replicas));
     if (candidate == nullptr) {
       return make_error(ErrorCode::unavailable,
                         "live nodes that accept logs in {} zones (found in {}){}",
@@ -292,8 +301,7 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
   return cost;
 }
 
-const Placement::Candidate* Placement::find_best_candidate(
-    RoleKind kind, const std::vector<RoleInstance>& group) const {
+const Placement::Candidate* Placement::find_best_candidate(RoleKind kind, NodeSpan group) const {
   const auto get_rank = [&](const Candidate& candidate) {
     const PlacementCost cost = compute_cost(kind, candidate);
     // The generation's first commit waits until each commit proxy's node has the metadata.
@@ -305,16 +313,23 @@ const Placement::Candidate* Placement::find_best_candidate(
         (candidate.has_hung_disk || candidate.record->report.is_recruitment_awaiting_space);
     // Otherwise a log on a less fit node would start one recovery after another to move back.
     const bool may_block = kind == RoleKind::log && candidate.record->has_lacked_log_space;
-    return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness, cost.penalty,
-                      would_delay, cost.contention, candidate.is_slow, *candidate.zone_load,
+    // The spread outranks a penalty, but must not bring the next attempt back to a failing node.
+    const NodeInfo& node = candidate.record->report.node;
+    const bool is_excluded_from_spread =
+        kind == RoleKind::log && candidate.has_just_failed && !node.availability_zone.empty();
+    const size_t colocated_count = is_excluded_from_spread ? configuration_.replica_count
+                                                           : count_colocated_members(group, node);
+    return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness,
+                      colocated_count, cost.penalty, would_delay, cost.contention,
+                      candidate.is_slow, *candidate.zone_load,
                       rank_client_connections(kind, candidate.record->report));
   };
   const Candidate* best = nullptr;
   for (const auto& [id, candidate] : candidates_) {
     const NodeReport& report = candidate.record->report;
-    const bool is_zone_used = std::ranges::any_of(
-        group, [&](const RoleInstance& member) { return member.node.zone == report.node.zone; });
-    if (candidate.is_retired || !accepts_role(report, kind) || is_zone_used) continue;
+    if (candidate.is_retired || !accepts_role(report, kind) || is_zone_used(group, report.node)) {
+      continue;
+    }
     if (best == nullptr || get_rank(candidate) < get_rank(*best)) best = &candidate;
   }
   return best;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/placement_policy.h"
 #include "roles/controller/node_registry.h"
 
 namespace cirrus::controller {
@@ -33,6 +34,9 @@ std::string describe_role(const PlacedRole& role);
 
 std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
                                    const TransactionRoles& transaction_roles);
+
+// The highest skew of a group; see placement_policy.h.
+size_t compute_log_skew(const std::vector<LogGroup>& log_groups);
 
 // Sums over a set of roles. Lower is better.
 struct PlacementCost {
@@ -89,6 +93,7 @@ class Placement {
     bool is_retired = false;
     bool has_hung_disk = false;
     bool has_wrong_clock = false;
+    bool has_just_failed = false;
     bool is_slow = false;
     bool is_avoided = false;  // See SpeedComparison.
     LinkFaults link_faults;
@@ -99,7 +104,7 @@ class Placement {
 
   void add_proxies_for_load(uint32_t machine_count, uint32_t node_count, RoleCounts& counts) const;
   static PlacementCost compute_cost(RoleKind kind, const Candidate& candidate);
-  const Candidate* find_best_candidate(RoleKind kind, const std::vector<RoleInstance>& group) const;
+  const Candidate* find_best_candidate(RoleKind kind, NodeSpan group) const;
   std::string describe_retired_nodes(RoleKind kind) const;
   RoleInstance assign_role(RoleKind kind, const Candidate& candidate, Random& random);
   Result<LogGroup> place_log_group(Random& random);

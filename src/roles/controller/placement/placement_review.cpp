@@ -230,7 +230,12 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
                             proposed.get_cost().contention < current.get_cost().contention &&
                             (slowness.has_value() || is_move_justified(view, current));
-  const bool is_better = is_as_healthy && (is_resized || is_less_busy);
+  const size_t skew = compute_log_skew(view.get_generation().log_groups);
+  const size_t proposed_skew = compute_log_skew(proposed_roles->log_groups);
+  const bool is_better_spread =
+      proposed_skew < skew && proposed.get_cost().unfitness <= current.get_cost().unfitness;
+  const bool is_better = is_better_spread ||
+                         (is_as_healthy && (is_resized || (is_less_busy && proposed_skew <= skew)));
   if (!is_better) {
     improvement_start_time_.reset();
     return std::nullopt;
@@ -238,6 +243,10 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   if (!improvement_start_time_) improvement_start_time_ = registry_.get_clock();
   if (registry_.get_clock() - *improvement_start_time_ < options_.placement_improvement_delay) {
     return std::nullopt;
+  }
+  if (is_better_spread) {
+    CIRRUS_PROBE("a recovery spreads the logs over the availability zones");
+    return Fault{"the logs can spread over more availability zones"};
   }
   if (is_resized) return Fault{"the size or the load of the cluster changed"};
   return Fault{slowness.value_or("less busy nodes are available")};

@@ -1,0 +1,32 @@
+#include "cluster/status/fault_tolerance.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+
+namespace cirrus {
+
+void limit_tolerance(NodeSpan nodes, size_t required_zone_count,
+                     std::optional<FaultTolerance>& tolerance) {
+  std::map<std::string_view, std::string_view> labels;  // By zone.
+  for (const NodeInfo& node : nodes) labels.try_emplace(node.zone, node.availability_zone);
+  std::map<std::string_view, size_t> zone_counts;
+  for (const auto& [zone, label] : labels) ++zone_counts[label];
+  size_t lost_count = std::exchange(zone_counts[""], 0);
+  std::multiset<size_t, std::greater<>> sizes;
+  for (const auto& [label, count] : zone_counts) sizes.insert(count);
+
+  FaultTolerance limit{.zone_count = labels.size() - std::min(required_zone_count, labels.size())};
+  for (const size_t size : sizes) {
+    lost_count += size;
+    if (size == 0 || lost_count > limit.zone_count) break;
+    if (++limit.availability_zone_count == 1)
+      limit.further_zone_count = limit.zone_count - lost_count;
+  }
+  const FaultTolerance previous = tolerance.value_or(limit);
+  tolerance = {std::min(previous.zone_count, limit.zone_count),
+               std::min(previous.availability_zone_count, limit.availability_zone_count),
+               std::min(previous.further_zone_count, limit.further_zone_count)};
+}
+
+}  // namespace cirrus
