@@ -64,9 +64,11 @@ test-known-issues: build test-packages $(VENV)
 
 test-histories: build
 	scripts/build-histories.sh
-	rm -rf build/histories
+	rm -rf build/histories build/histories-zones
 	build/bin/histories run -output-directory build/histories -duration $(HISTORY_SECONDS)s \
 	  -seed $(HISTORY_SEED) -ports $(CIRRUSKV_TEST_PORTS) $(HISTORY_OPTIONS)
+	build/bin/histories run -output-directory build/histories-zones -duration $(HISTORY_SECONDS)s \
+	  -seed $(HISTORY_SEED) -ports $(CIRRUSKV_TEST_PORTS) -availability-zones -nodes 9 $(HISTORY_OPTIONS)
 
 fuzz: packages
 	test -f build/fuzz/build.ninja || cmake --preset fuzz
