@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kAnswerTimeout = 4s;
+constexpr Duration kNodeStartTimeout = 10s;
+constexpr Duration kNodeStartPollInterval = 100ms;
 constexpr size_t kMaxSupersededCoordinatorCount = 32;
 
 // Asks the nodes at `addresses`, and the nodes that their answers name.
@@ -182,13 +184,29 @@ Task<Status> change_coordinators(rpc::Transport& transport, std::vector<Address>
   co_return co_await client.write(*std::move(state));
 }
 
+// Waits for nodes that the operator has only just started, which answer once their disk is open.
+Task<Result<VoterSet>> identify_started_nodes(rpc::Transport& transport,
+                                              std::vector<Address> addresses) {
+  const Runtime& runtime = transport.get_runtime();
+  const Instant deadline = runtime.get_time() + kNodeStartTimeout;
+  while (true) {
+    const RegisterSurvey survey = co_await survey_register(transport, addresses, SurveyExtent::all);
+    const auto may_be_starting = [](const Error& error) {
+      return error.code == ErrorCode::request_not_sent || error.code == ErrorCode::unknown_service;
+    };
+    if (std::ranges::none_of(survey.errors, may_be_starting) || runtime.get_time() >= deadline) {
+      co_return identify_nodes(survey);
+    }
+    co_await sleep_for(kNodeStartPollInterval);
+  }
+}
+
 }  // namespace
 
 Task<Status> force_coordinators(rpc::Transport& transport, std::vector<Address> old_coordinators,
                                 std::vector<Address> new_coordinators) {
-  const RegisterSurvey survey =
-      co_await survey_register(transport, new_coordinators, SurveyExtent::all);
-  const Result<VoterSet> coordinators = identify_nodes(survey);
+  const Result<VoterSet> coordinators =
+      co_await identify_started_nodes(transport, std::move(new_coordinators));
   CIRRUS_CO_RETURN_IF_ERROR(coordinators);
   std::vector<Address> addresses = std::move(old_coordinators);
   std::ranges::copy(get_addresses(*coordinators), std::back_inserter(addresses));
