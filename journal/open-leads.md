@@ -50,7 +50,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 
 | Area | Lead |
 |---|---|
-| Recovery | If all logs are lost and all nodes restart, tenants return as `recovered-<id>`; see `recovery-plan.md` for this and other limits of the plan. |
+| Recovery | `recovery-plan.md` has the limits of the plan. |
 | | An old disk that lacks a log, with a restart of all nodes, needs `recover` although every node is present (seen; nothing was lost). |
 | | Revoked servers at most coordinators' addresses win a dispute about revocations. A node logs `connection_refused` for every attempt of a peer: 76 lines a second beside two nodes of 0.3.0 (seen). |
 | | A resumed machine that is itself the controller was not tried. No recorded run moved a resolver boundary. |
@@ -69,14 +69,14 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
 | | A restore of two teams stranded copies at a gap that apparently held no commit (seen in 3 of 8). A controller that dies during a salvage blocks its own drain, with a printed remedy (seen). |
 | | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
-| | After `--without-logs`, `default` was once not found, probably because it was named `recovered-<id>`; its rows were not read back. A former member does not retry the logs if it joined another team. |
+| | A former member does not retry the logs if it joined another team. |
 | | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
 | | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
 | | A term that ends between finding a forked history and recording it leaves no record, and a controller of 0.2.0 ignores the record. A blocked node of 0.2.0 keeps its term for 20 s (seen). |
 | | One log reply without a witness starts `team_wait_`, which then keeps a controller from resigning for unanswered pings or a blocked port. |
-| | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). A restart of a former copy's node during a deferred salvage lost all tenant names (seen once). |
+| | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). |
 | | After 2 of 12 random restores at f3e28dd2, a spare still reported a stranded copy, as it did at 49daae83. A reinstatement for an outdated copy may raise `begin_version` above absent current ones. |
 | | A restarted node of a waiting history can find the restored controller and exit with `history_diverged` (seen repeatedly). A client of that history can get this error although its history is kept (seen twice). |
 | | Storage nodes of 0.2.0 record no `UnsalvagedFork`. If one team's seed is durable at a second loss of the logs and another's is not, the latter is listed as abandoned, and deleted tenants can return. |

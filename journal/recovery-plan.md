@@ -43,10 +43,36 @@ Only the chosen ones were built, so the others have no numbers.
 | Four tests of damage that only a conversion finds no longer reached the conversion. | The flush of the sources starts a compaction, which finds the damage and voids the plan. | They damage the row after the choice. `DamageVoidsThePlanBeforeTheLogsAreGivenUp` has their former order. |
 | `SalvageWaitsIfTheNewestCopiesFailAfterTheForecast` no longer resumed by itself. | Its sources lose power 2 ms after the view, before their last batch is durable. The guess that the earlier flush covers every version of the plan was wrong. | The test now waits until they have closed. `PowerLossAfterTheLogsAreGivenUpLosesNoCommitOfThePlan` has the earlier instant, and permits a second acceptance. |
 
+## Losses after the acceptance
+
+The first version left four gaps. Only the chosen options were built.
+
+| Gap | Rejected | Chosen |
+|---|---|---|
+| A source that crashed after the new generation lacked its last batch. No log had confirmed that batch, so the flush omitted it, and the next plan listed all ranges. | A file for unconfirmed batches: a second replay path. | The request to persist names the plan's newest version, which the copy commits first. The acceptance has already fixed that version. |
+| Logs that returned after the generation were not read, even if the sources' disks were lost. | Recovering again from the ended generation: every node that has seen the first recovery would be fenced. Reading the logs as soon as they answer: the copy would change between a plan and its application. | The next plan records how far they reach. Copies read them on the ended timeline, so no fork version changes. An outdated copy stops at the fork. |
+| Tenant names were in no storage copy. | Names in the teams' streams and engines: old data would need a backfill, and a damaged engine would lose them. One file: a creation would rewrite all names. | Each storage node writes pages of 4,096 tenant numbers from its metadata. |
+| With old logs, a team that had never flushed its first ranges was listed as empty, and the accepted plan was then void. | A flush at the creation of a range: it only shortens the interval. | The collector reads the stream of a copy without ranges up to its first ones. |
+
+With two log groups, the loss of one counts as current logs, because no stream ends below the fork. The first plan is then applied, with the team blocked. That case only
+needed the ordinary extension of a gap, which had excluded the generations that a forced recovery ends.
+
+| Test | Change |
+|---|---|
+| `SalvageWaitsIfTheNewestCopiesFailAfterTheForecast`, `PowerLossAfterTheLogsAreGivenUp*` | They have their original instant again, and permit no second acceptance. |
+| `ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage` required the loss. | `ReturningLogsRestoreATeam*` requires the commit, and `LogsThatReturnAfterTheAcceptanceOfALossAreKept` the quarantine. |
+| `SecondLossOfTheLogsListsNoCurrentCopy` delayed the plan with a stalled flush, which no longer exists. | A partition between that copy and the distributor delays it. The logs are lost after 1 s instead of 3 s, before the distributor moves. It still asserts that the plan is unapplied. |
+| `StorageOutlastsAllLogsAndAPowerLoss` required `recovered-<id>`. | It requires the names. `TenantsWithoutAnIntactFileReturnWithTheirRows` has the former result. |
+
+The new disk writes changed the simulator's random draws, and `AnAddedMachineCancelsAnEvacuation` failed: the gathering of tiny shards restarted a cancelled move 64 ms later. It now skips
+a team that is rebuilding. Two more tests depended on those draws. `ForcedChangeKeepsTheLaterStateBesideAWipedLog*` took its expected generation from a controller that had just
+been elected, and now takes it from the running cluster. `WaitsForARunningNodeThatHasSeenALaterState` matched one of two possible waits, and now matches the remedy of both.
+
+A loss in the fixture `RestoreWithWitness`, seen before 1496ccb9, did not recur in 21 orders and intervals of the nodes' starts (`StartOrderWithWitness`). Its cause is unknown.
+
 ## Left open
 
-- A source that crashes between the new generation and its next flush lacks its last batch, which the next plan lists as a loss.
-- If the disks of the sources are lost after that generation, logs that return are not read, although they hold the listed commits.
-- The plan predicts the shard controls of a replay from the metadata. With old logs, a team that has never flushed its first range is listed as empty (from reading).
-- Tenant names are in no storage copy. If all logs are lost and all nodes restart, tenants return as `recovered-<id>`.
+- The plan predicts the later shard controls of a replay from the metadata, and a trim of returned logs only for a copy that has reached the fork. A wrong prediction voids it.
+- From reading: if an old log ends within a copy's unconfirmed batches, committing up to the newest version makes that copy keep all of them. The plan is then void before any log is given up.
+- A tenant that was created in the last 250 ms before a power loss may be in no file. A copy persists it only after the read window of 5 s, which the delay of the files exceeds from about 475,000 tenants on.
 - The files `salvage_*`, the `Salvage` delta and several tests keep their former names.

@@ -19,4 +19,5 @@
   just after the salvage would lose the same rows. Moving the 30 s wait before the generation would only shorten the interval in which the command reports such a failure.
   The late loss still needs its own id. Only reading logs that were given up would save more commits.
 - **Tests of the open case:** Both are in `LossForecastOfOneGroup`. `TeamThatFailsBeforeTheSalvageServesAgainWhenItReturns` shows that the returning team serves its last commit without an acceptance.
-  `ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage` shows that the returning logs keep their records, also after the acceptance.
+  `ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage` showed that the returning logs keep their records, also after the acceptance.
+  The next plan now [reads those logs](../recovery-plan.md#losses-after-the-acceptance).

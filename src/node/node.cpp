@@ -18,6 +18,7 @@
 #include "node/role_host.h"
 #include "node/session_options.h"
 #include "node/speed_monitor.h"
+#include "node/tenant_store.h"
 #include "protocol/salvage_messages.h"
 #include "roles/backup/backup.h"
 #include "roles/coordinator/coordinator.h"
@@ -152,6 +153,7 @@ class Node {
       log_host_ = *std::move(log_host);
     }
     if (options_.capabilities.storage) {
+      tenant_store_.emplace(context_);
       StorageOptions storage_options = *options_.roles.storage;
       // Other roles would share the event loop, and every commit waits for them.
       if (options_.capabilities.log || options_.capabilities.stateless) {
@@ -225,8 +227,9 @@ class Node {
     return reply;
   }
 
-  Result<KnownTenants> handle_list_known_tenants(const ListKnownTenantsRequest& request) {
-    return metadata_.list_known_tenants(request);
+  Task<Result<KnownTenants>> handle_list_known_tenants(ListKnownTenantsRequest request) {
+    if (!tenant_store_.has_value()) co_return metadata_.list_known_tenants(request);
+    co_return co_await tenant_store_->list_known_tenants(request);
   }
 
   Result<KnownGenerations> handle_list_known_generations(
@@ -346,6 +349,7 @@ class Node {
   std::unique_ptr<Coordinator> coordinator_;
   std::optional<ClusterMembership> membership_;
   std::unique_ptr<LogHost> log_host_;
+  std::optional<TenantStore> tenant_store_;
   std::unique_ptr<StorageRole> storage_;
   RoleHost role_host_;
   std::unique_ptr<BackupHost> backup_host_;

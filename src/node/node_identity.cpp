@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/probe.h"
+#include "node/tenant_store.h"
 #include "roles/coordinator/coordinator.h"
 #include "runtime/record_file.h"
 
@@ -66,6 +67,7 @@ Result<std::string> quarantine_role_data(FileSystem& file_system, NodeId node_id
   CIRRUS_RETURN_IF_ERROR(file_system.sync_directory(""));
   std::vector<const char*> moved_names(kRoleDirectoryNames.begin(), kRoleDirectoryNames.end());
   moved_names.push_back(kCoordinatorFileName);
+  moved_names.push_back(kTenantDirectoryName);
   for (const char* name : moved_names) {
     if (is_present(name)) CIRRUS_RETURN_IF_ERROR(file_system.rename(name, directory + "/" + name));
   }

@@ -126,7 +126,7 @@ struct LogGroup {
   // loss. Readers skip from here to the end of the generation.
   std::optional<Version> last_surviving_version;
   // Set once an operator has forced the recovery of the generation: the version that the replicas
-  // could supply at that time. Ending below it needs the operator's consent again.
+  // could supply to the last accepted plan. Ending below it needs the operator's consent again.
   std::optional<Version> forced_version;
   // Set if an operator has given up the logs with the later versions, or if a retired generation
   // was reinstated without them. To readers, these are trimmed.

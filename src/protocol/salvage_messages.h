@@ -70,8 +70,11 @@ struct DescribeCopyRequest {
   bool should_list_former_tenants = false;
   // Whether an open copy must end its read window, and start to persist its committed version.
   bool should_persist = false;
+  // With `should_persist`: the newest version of the accepted plan. A copy on its timeline first
+  // commits the versions up to it that it has received.
+  HistoryPoint kept_point;
   CIRRUS_FIELDS((1, should_strand), (2, forced_version), (3, should_list_former_tenants),
-                (4, should_persist));
+                (4, should_persist), (5, kept_point));
 };
 
 // An intact copy that its node has quarantined to serve another team. It may be the last one.

@@ -29,9 +29,11 @@ def wait_until_persisted(cluster):
     wait_until(lambda: all(map(has_marker, names)), "a flush of the marker")
 
 
-@pytest.mark.parametrize("restarts_all_nodes", [False, True])
+@pytest.mark.parametrize(
+    ("restarts_all_nodes", "loses_tenant_files"), [(False, False), (True, False), (True, True)]
+)
 def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(
-    make_cluster, tmp_path, restarts_all_nodes
+    make_cluster, tmp_path, restarts_all_nodes, loses_tenant_files
 ):
     cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
     cluster.wait_until_healthy()
@@ -50,6 +52,9 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(
             Path(node["data_directory"]).name for node in cluster.get_status()["nodes"]
         ]
     cluster.kill_nodes(*stopped_nodes)
+    if loses_tenant_files:
+        for directory in cluster.directory.glob("*/tenants"):
+            shutil.rmtree(directory)
     for name in logs:
         shutil.rmtree(cluster.directory / name)
     (tmp_path / "old-log").rename(cluster.directory / logs[0])
@@ -75,7 +80,7 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(
     assert "recovered-files" not in output
     cluster.run("tenant", "delete", "recovered-files")
     (name,) = set(cluster.run("tenant", "list").stdout.split()) - {"default"}
-    if restarts_all_nodes:
+    if loses_tenant_files:
         assert name.startswith("recovered-")
         assert f"is now named {name}." in output
     else:

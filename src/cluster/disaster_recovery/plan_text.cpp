@@ -83,8 +83,7 @@ std::string format_loss(const LossReport& loss) {
     text += fmt::format(
         "  This ignores the damaged copy on {}, whose disk has no space for a second copy. To "
         "keep its readable rows, do not accept this loss: free twice the size of the node's "
-        "`storage` directory, wait 10 seconds, and repeat the command. Do not restart the node: "
-        "it may be the last one that knows the tenant names.\n",
+        "`storage` directory, wait 10 seconds, and repeat the command.\n",
         address.to_string());
   }
   if (loss.team == kNoTeam) {

@@ -6,6 +6,7 @@
 #include <iterator>
 
 #include "base/checksum.h"
+#include "cluster/disaster_recovery/returned_logs.h"
 #include "cluster/disaster_recovery/salvage_former_copies.h"
 #include "cluster/streams/kept_version.h"
 
@@ -71,6 +72,7 @@ class RecoveryPlanner {
   RecoveryPlan make_plan() {
     keep_delivered_versions();
     for (auto& [node, copy] : copies_) advance_copy(node, copy.description);
+    read_returned_logs();
     choose_former_copies(metadata_, state_, copies_);
     const SalvageSources sources(metadata_, state_, copies_);
     RecoveryPlan plan{.state = PlanState::planned,
@@ -119,12 +121,18 @@ class RecoveryPlanner {
     if (!reads_logs(copy)) return;
     const bool is_following = std::exchange(copy.state, stranded) == following;
     HistoryPoint& point = copy.point;
+    const std::optional<UnappliedFork> fork = find_unapplied_fork(state_, copy.team);
+    if (fork.has_value() && fork->is_reached_by(point)) fork_points_[node] = point;
     if (!state_.history.contains(point, copy.team)) return;
     std::optional<Version> gap = find_stream_gap(state_.generations, copy.team, point.version);
     if (const auto obstacle = inventory_.obstacles.find(node);
         obstacle != inventory_.obstacles.end()) {
       gap = std::max(point.version, obstacle->second.version);
       if (!obstacle->second.is_trimmed) copy.state = changing;
+    }
+    if (fork.has_value() && point.version < fork->fork_version &&
+        gap.value_or(fork->fork_version) >= fork->fork_version) {
+      fork_points_[node] = {fork->generation->start_version, fork->fork_version};
     }
     if (!gap.has_value()) {
       copy.state = following;
@@ -140,6 +148,22 @@ class RecoveryPlanner {
     }
     point = state_.history.locate_version(gap.value_or(state_.generations.back().start_version),
                                           copy.team);
+  }
+
+  // Moves the copies that reach the fork of an unapplied plan towards the newest version, if the
+  // logs of the ended generation have later versions.
+  void read_returned_logs() {
+    const Version newest_version = SalvageSources(metadata_, state_, copies_).get_newest_version();
+    for (const auto& [node, point] : fork_points_) {
+      CopyDescription& copy = copies_.at(node).description;
+      UnappliedFork fork = find_unapplied_fork(state_, copy.team).value_or(UnappliedFork());
+      fork.newest_version = newest_version;
+      if (!fork.continues_copy(point)) continue;
+      const auto obstacle = inventory_.obstacles.find(node);
+      const bool is_readable = obstacle == inventory_.obstacles.end();
+      copy.state = is_readable || obstacle->second.is_trimmed ? stranded : changing;
+      copy.point = {point.timeline, is_readable ? fork.get_end_version() : point.version};
+    }
   }
 
   std::vector<LossReport> list_losses(const SalvageSources& sources) const {
@@ -303,6 +327,7 @@ class RecoveryPlanner {
   const ClusterState& state_;
   const Metadata& metadata_;
   CopySurvey& copies_;
+  std::map<NodeId, HistoryPoint> fork_points_;  // Where copies reach an UnappliedFork.
   std::set<TeamId> replaying_teams_;  // Each has a copy that has yet to reach its stream, and will.
 };
 

@@ -69,6 +69,13 @@ class StreamCursor::Implementation {
     }
   }
 
+  bool mark_committed(const HistoryPoint& point) {
+    if (view_ == nullptr || view_->get_generation().start_version != point.timeline) return false;
+    known_committed_version_ =
+        std::max(known_committed_version_, std::min(position_, point.version));
+    return true;
+  }
+
   const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
 
  private:
@@ -266,6 +273,10 @@ Task<Result<CursorBatch>> StreamCursor::read_next() { return implementation_->re
 
 Task<Version> StreamCursor::wait_for_unavailable_generation() {
   return implementation_->wait_for_unavailable_generation();
+}
+
+bool StreamCursor::mark_committed(const HistoryPoint& point) {
+  return implementation_->mark_committed(point);
 }
 
 const std::shared_ptr<const ClusterView>& StreamCursor::get_view() const {

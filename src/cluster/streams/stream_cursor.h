@@ -46,6 +46,10 @@ class StreamCursor {
   // concurrent read_next(), which keeps asking them. They may be gone for good.
   Task<Version> wait_for_unavailable_generation();
 
+  // Treats the delivered versions up to `point` as committed. Returns false, and changes nothing,
+  // unless the cursor reads under a view whose last timeline is that of `point`.
+  bool mark_committed(const HistoryPoint& point);
+
   // The view under which the last batch was read.
   const std::shared_ptr<const ClusterView>& get_view() const;
 

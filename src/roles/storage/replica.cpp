@@ -56,7 +56,10 @@ Result<CopyDescription> Replica::handle_describe_copy(const DescribeCopyRequest&
       versions.get_committed() >= versions.get_followed_history().forced_timeline.start_version) {
     strand("a salvage needs the copy");
   }
-  if (request.should_persist) state_.versions.request_immediate_durability();
+  if (request.should_persist) {
+    applier_.commit_received_versions(request.kept_point);
+    state_.versions.request_immediate_durability();
+  }
   CopyDescription copy = describe_copy();
   if (request.should_list_former_tenants) {
     copy.former_tenants = state_.context.metadata.get_last_known_metadata().tenants;

@@ -47,7 +47,8 @@ class PartialRestore : public ClusterFixture {
     for (Process* node : nodes) restored_disks.push_back(node->snapshot_disk());
     logs.front()->restart();
     get_world().run_for(3s);
-    EXPECT_GT(get_generation(), snapshot_generation);
+    later_generation = get_generation();
+    EXPECT_GT(later_generation, snapshot_generation);
     for (Process* node : nodes) node->crash();
     for (Process* node : wiped_nodes) node->crash();
     get_world().run_for(downtime);
@@ -130,6 +131,7 @@ class PartialRestore : public ClusterFixture {
     return value.is_ok() ? *value : std::nullopt;
   }
 
+  GenerationId later_generation = 0;  // Of the last restore_after_recovery().
   ProcessList coordinators;
   ProcessList logs;
   std::vector<DiskImage> restored_disks;
@@ -243,6 +245,24 @@ TEST_F(RestoreWithWitness, RecoverReadsTheLogsThatStartAfterTheRecovery) {
   ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
   EXPECT_EQ(recover_and_read_value("key"), kValue);
 }
+
+// The parameters are the index of the restored node that starts first, and the milliseconds between
+// two starts. They decide which restored logs the running log's recovery finds.
+class StartOrderWithWitness : public RestoreWithWitness,
+                              public testing::WithParamInterface<std::tuple<size_t, int>> {};
+
+TEST_P(StartOrderWithWitness, RecoverKeepsTheCommitsOfTheRestoredLogs) {
+  const auto [first_index, interval_milliseconds] = GetParam();
+  ProcessList nodes = get_other_nodes(running_nodes);
+  std::ranges::rotate(nodes, nodes.begin() + static_cast<ptrdiff_t>(first_index));
+  start_nodes(nodes, interval_milliseconds * 1ms);
+  get_world().run_for(120s);
+  EXPECT_EQ(recover_and_read_value("key"), kValue);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachOrder, StartOrderWithWitness,
+                         testing::Combine(testing::Range<size_t>(0, 7),
+                                          testing::Values(0, 2000, 40'000)));
 
 TEST_F(RestoreWithWitness, CompletedRecoveryDeletesNoRestoredLog) {
   ASSERT_NO_FATAL_FAILURE(start_restored_logs_after_recovery());
@@ -368,7 +388,6 @@ TEST_F(PartialRestore, MarksReturnToTheSnapshotsIfTheNewLogNodesWereWiped) {
 // Storage has the commits of the later generation, which the earlier state would abandon.
 TEST_F(PartialRestore, ForcedChangeKeepsTheLaterStateBesideAWipedLogIfOnlyLogsWereRestored) {
   restore_after_recovery({logs[0], logs[1]}, 3s, {logs[2]});
-  const GenerationId later_generation = get_recovering_generation();
   ASSERT_NO_FATAL_FAILURE(force_same_coordinators());
   EXPECT_EQ(get_recovering_generation(), later_generation);
   EXPECT_TRUE(has_problem("--without-logs"));

@@ -48,7 +48,8 @@ TEST_F(UnannouncedRestore, WaitsForARunningNodeThatHasSeenALaterState) {
   late_nodes[0]->pause();
   call_on_event("node_started", "", [this](Process&) { late_nodes[0]->resume(); });
   restore_snapshots();
-  expect_wait("restored from snapshots");
+  // The restored coordinators may adopt the later state or not. Both waits have this remedy.
+  expect_wait("run `cirruskv mark-restored`");
 }
 
 TEST_F(UnannouncedRestore, ForkOutlastsTheNodeAndEveryRestart) {

@@ -223,9 +223,6 @@ TEST_F(ForcedRecovery, WaitsForALogThatIsBeingScanned) {
 
 TEST_F(ForcedRecovery, StorageOutlastsAllLogsAndAPowerLoss) {
   start_cluster(3);
-  const Metadata metadata = get_metadata();
-  for (Bytes& name : names)
-    name = fmt::format("recovered-{:016x}", metadata.find_tenant_by_name(name)->id);
   replace_disks(cluster->find_roles(RoleKind::log));
   for (Process* node : cluster->get_nodes()) {
     node->lose_power();

@@ -14,7 +14,8 @@ class ForcedRecovery : public testing::Test {
 
   using Values = std::map<Bytes, Bytes>;
 
-  void start_cluster(size_t storage_count, uint32_t log_group_count = 1) {
+  void start_cluster(size_t storage_count, uint32_t log_group_count = 1,
+                     Duration delay = kPersistenceDelay) {
     ClusterOptions options = make_cluster_options(storage_count);
     options.machines.insert(options.machines.end(), 4, {kLogOnly});
     options.configuration.log_group_count = log_group_count;
@@ -26,7 +27,7 @@ class ForcedRecovery : public testing::Test {
       ASSERT_EQ(describe(cluster->run(get_database().create_tenant(names.back()))), "ok");
     }
     write_values("old");
-    run_for(kPersistenceDelay);
+    run_for(delay);
   }
 
   void run_for(Duration duration) { cluster->get_world().run_for(duration); }

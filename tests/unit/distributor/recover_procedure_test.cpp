@@ -169,8 +169,50 @@ TEST_F(RecoverProcedure, PowerLossAfterTheLogsAreGivenUpLosesNoCommitOfThePlan) 
   for (Process* node : members) node->lose_power();
   for (Process* node : members) node->restart();
   run_for(30s);
-  accept_losses();
+  cluster->reopen_database();
   EXPECT_EQ(read_values(), make_values("new"));
+}
+
+// No log has told the storage nodes that the last batch is committed.
+TEST_F(RecoverProcedure, CrashOfTheSourcesKeepsTheirLastBatch) {
+  start_cluster(3);
+  const ProcessList members = list_members();
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  ASSERT_EQ(describe(cluster->set_value("key", "last batch")), "ok");
+  replace_disks(logs);
+  const RecoveryPlan plan = fetch_plan(true);
+  const auto has_recovered = std::make_shared<bool>(false);
+  cluster->get_world().get_trace().add_observer([has_recovered](const TraceEvent& event) {
+    *has_recovered |= event.name == "recovery_completed";
+  });
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, plan, plan.losses, true))), "ok");
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return *has_recovered; }, 60s));
+  for (Process* node : members) node->lose_power();
+  for (Process* node : members) node->restart();
+  run_for(30s);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values().at("default"), "last batch");
+}
+
+// Only the logs hold the first ranges of the restarted team, and their rows.
+TEST_F(RecoverProcedure, OldLogsSupplyATeamThatHasNeverPersistedItsRanges) {
+  start_cluster(6, 1, 0s);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  const ProcessList members = list_members();
+  take_snapshots(logs);
+  write_values("new");
+  run_for(500ms);
+  for (Process* node : members) node->lose_power();
+  replace_disks(logs);
+  // The members do not read the logs before the listing.
+  cluster->get_world().get_network().partition(members, logs);
+  for (Process* node : members) node->restart();
+  const RecoveryPlan plan = fetch_plan(false);
+  cluster->get_world().get_network().heal();
+  ASSERT_FALSE(plan.losses.at(0).parts.empty());
+  for (const LostRows& rows : plan.losses[0].parts) EXPECT_TRUE(rows.best_copy.has_value());
+  ASSERT_EQ(describe(run_command({.accepted_plan = plan.id}).status), "ok");
+  EXPECT_EQ(read_values(), make_values("new", plan.losses, "old"));
 }
 
 TEST_F(RecoverProcedure, DamagedLogsSupplyTheirReadableCommitsAndTheTenantNames) {

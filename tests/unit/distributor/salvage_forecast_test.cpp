@@ -144,24 +144,21 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
   }
 
   // Only one member of each team has the value "latest". The forecast lists no loss, and these
-  // members fail once the recovery has given up the current logs.
-  void lose_newest_copies_after_recovery() {
+  // members fail once the recovery has given up the current logs. Those have trimmed the value if
+  // `value_age` is kPersistenceDelay.
+  void lose_newest_copies_after_recovery(Duration value_age = kPersistenceDelay) {
     const ProcessList current_nodes = {members[0], other_members[0]};
     const ProcessList old_nodes = {logs[0], members[1], members[2], other_members[1],
                                    other_members[2]};
     take_snapshots(old_nodes);
     write_values("latest");
-    run_for(kPersistenceDelay);
+    run_for(value_age);
     for (Process* log : logs) log->lose_power();
     replace_disks(old_nodes);
     const std::vector<LossReport> losses = forecast_losses(false);
     ASSERT_EQ(list_loss_kinds(losses), "unproven");
-    cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
-      if (event.name == "storage_diverged") ++closed_copy_count;
-    });
     ASSERT_EQ(describe(request_recovery(losses, false)), "ok");
-    ASSERT_TRUE(cluster->get_world().run_until(
-        [&] { return closed_copy_count == current_nodes.size(); }, 10s));
+    wait_for_next_generation();
     for (Process* node : current_nodes) node->lose_power();
     run_for(60s);
     cluster->reopen_database();
@@ -234,7 +231,6 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
   ProcessList logs;
   ProcessList members;  // Of a team that reads `logs`.
   ProcessList other_members;
-  size_t closed_copy_count = 0;
 };
 
 TEST_P(LossForecast, ReturningLogsPreventTheListedLoss) {
@@ -474,14 +470,61 @@ TEST_P(LossForecastOfOneGroup, TeamThatFailsBeforeTheSalvageServesAgainWhenItRet
   expect_full_service();
 }
 
-TEST_P(LossForecastOfOneGroup, ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage) {
+TEST_P(LossForecastOfOneGroup, ReturningLogsRestoreATeamThatLosesItsDisksBeforeTheSalvage) {
   lose_team_before_salvage();
+  replace_disks(members);
+  run_for(60s);
+  const std::vector<LossReport> losses = forecast_losses(false);
+  ASSERT_EQ(list_loss_kinds(losses), "");
+  recover_with_losses(losses, false);
+  EXPECT_EQ(read_values(), make_values("latest"));
+  EXPECT_EQ(*cluster->get_value("last_key"), "last value in the logs");
+  expect_full_service();
+}
+
+TEST_P(LossForecastOfOneGroup, ReturningLogsRestoreOldCopiesIfTheNewestOnesAreLost) {
+  lose_newest_copies_after_recovery(1s);
+  ASSERT_EQ(list_loss_kinds(forecast_losses(false)), "ranges ranges");
+  for (Process* log : {logs[1], logs[2]}) log->restart();
+  const std::vector<LossReport> losses = forecast_losses(false);
+  ASSERT_EQ(list_loss_kinds(losses), "");
+  recover_with_losses(losses, false);
+  EXPECT_EQ(read_values(), make_values("latest"));
+  replace_disks({members[0], other_members[0]});
+  expect_full_service();
+}
+
+TEST_P(LossForecastOfOneGroup, ReturningLogsThatHaveTrimmedTheOldCopiesPreventNoLoss) {
+  lose_newest_copies_after_recovery();
+  for (Process* log : {logs[1], logs[2]}) log->restart();
+  const std::vector<LossReport> losses = forecast_losses(false);
+  ASSERT_EQ(list_loss_kinds(losses), "ranges ranges");
+  recover_with_losses(losses, false);
+  EXPECT_EQ(read_values(), make_values("new"));
+  replace_disks({members[0], other_members[0]});
+  expect_full_service();
+}
+
+TEST_P(LossForecastOfOneGroup, PlanIsRefusedIfTheReturnedLogsStopAfterTheListing) {
+  lose_team_before_salvage();
+  replace_disks(members);
+  run_for(60s);
+  const RecoveryPlan plan = fetch_plan(false);
+  ASSERT_EQ(list_loss_kinds(plan.losses), "");
+  for (Process* log : logs) log->lose_power();
+  EXPECT_FALSE(cluster->run(accept_plan(*cluster, plan, {}, false)).is_ok());
+}
+
+TEST_P(LossForecastOfOneGroup, LogsThatReturnAfterTheAcceptanceOfALossAreKept) {
+  lose_team_before_salvage();
+  for (Process* log : logs) log->lose_power();
   replace_disks(members);
   run_for(60s);
   const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
   ASSERT_EQ(list_loss_kinds(losses), "ranges");
   for (const LostRows& rows : losses[0].parts) EXPECT_TRUE(rows.best_copy.has_value());
   accept_losses();
+  for (Process* log : logs) log->restart();
   EXPECT_EQ(read_values(), make_values("latest"));
   expect_full_service();
   run_for(2 * kPersistenceDelay);
@@ -521,6 +564,26 @@ class LossForecastOfTwoGroups : public LossForecast {
     return metadata_logs;
   }
 };
+
+// The other group is current, so the first plan is applied without the team.
+TEST_P(LossForecastOfTwoGroups, ReturningLogsRestoreABlockedTeamThatHasLostItsDisks) {
+  run_for(kPersistenceDelay);
+  take_snapshots(members);
+  write_values("latest");
+  run_for(1s);
+  for (Process* log : logs) log->lose_power();
+  ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+  wait_for_next_generation();
+  replace_disks(members);
+  run_for(2 * kPersistenceDelay);
+  ASSERT_EQ(list_loss_kinds(forecast_losses(false)), "ranges");
+  for (Process* log : logs) log->restart();
+  const std::vector<LossReport> losses = forecast_losses(false);
+  ASSERT_EQ(list_loss_kinds(losses), "");
+  recover_with_losses(losses, false);
+  EXPECT_EQ(read_values(), make_values("latest"));
+  expect_full_service();
+}
 
 // The dead team's last report decides the recovery version, although it may be outdated.
 TEST_P(LossForecastOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
@@ -634,14 +697,18 @@ TEST_P(LossForecastOfOneGroup, SecondLossOfTheLogsListsNoCurrentCopy) {
   replace_disks(logs);
   ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
   wait_for_next_generation();
-  members[0]->stall_disk(5s);  // The distributor waits for this copy to close.
-  run_for(3s);
+  // The distributor waits for the description of this copy, until it moves to another node.
+  Process& distributor =
+      cluster->get_process(cluster->inspect().view->distributor.value().node.address);
+  cluster->get_world().get_network().partition({members[0]}, {&distributor});
+  run_for(1s);
   const ClusterView view = *cluster->inspect().view;
   ASSERT_TRUE(get_metadata().is_salvage_pending(view.state.history));
   generation = view.get_generation();
   for (const RoleInstance& log : generation.log_groups[0].replicas) {
     replace_disks({&cluster->get_process(log.node.address)});
   }
+  cluster->get_world().get_network().heal();
   const std::vector<LossReport> losses = forecast_losses();
   EXPECT_EQ(list_loss_kinds(losses), "possible");
   recover_with_losses(losses, true);

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "cluster/disaster_recovery/inventory_requests.h"
+#include "cluster/disaster_recovery/returned_logs.h"
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
+#include "protocol/mutation.h"
 #include "roles/controller/disaster_recovery/lost_logs.h"
 #include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
@@ -46,6 +48,22 @@ Version find_suspected_version(const ControllerContext& context, const LogFence&
   return std::min(point.max_acknowledged_version, seen_version);
 }
 
+// Returns the ranges that the controls of `batch` create, in key order.
+std::vector<HeldRange> list_created_ranges(const StreamBatch& batch) {
+  std::vector<HeldRange> ranges;
+  for (const StreamEntry& entry : batch.entries) {
+    for (MutationList::Iterator mutation(entry.payload); mutation != std::default_sentinel;
+         ++mutation) {
+      if (mutation->type != MutationType::control) continue;
+      const Result<TeamControl> control = deserialize<TeamControl>(mutation->value);
+      if (control.is_ok() && control->kind == TeamControl::Kind::create_range)
+        ranges.push_back({control->range, true, true});
+    }
+  }
+  std::ranges::sort(ranges, {}, &HeldRange::range);
+  return ranges;
+}
+
 class InventoryCollector {
  public:
   InventoryCollector(const ControllerContext& context, ClusterState state)
@@ -57,6 +75,7 @@ class InventoryCollector {
     recovery_version_ = point.recovery_version;
     Generation& generation = state_.generations.back();
     record_lost_versions(point, generation);
+    record_forced_versions(point, generation);
     const Version committed_version = std::max(
         find_committed_version(context_.registry, generation), fence.find_seen_committed_version());
     const bool has_known_loss = committed_version > std::ranges::min(point.group_versions);
@@ -87,7 +106,11 @@ class InventoryCollector {
     status = co_await read_metadata(views);
     CIRRUS_CO_RETURN_IF_ERROR(status);
     TaskGroup probes(context_.runtime.get_scheduler());
-    for (const auto& [node, copy] : inventory_.copies) probes.spawn(find_obstacle(views, node));
+    for (auto& [node, copy] : inventory_.copies) {
+      probes.spawn(find_obstacle(views, node));
+      if (!copy.description.ranges.empty()) continue;
+      probes.spawn(race(read_first_ranges(views, copy.description), run_timer(kLogProbeTimeout)));
+    }
     co_await probes.join();
     std::vector<Address> nodes;
     for (const auto& [id, record] : context_.registry.get_records()) {
@@ -164,11 +187,40 @@ class InventoryCollector {
   Task<> find_obstacle(ViewHolder& views, NodeId node) {
     const CopyDescription& copy = inventory_.copies.at(node).description;
     for (const Version position : list_replay_positions(state_, copy)) {
-      const std::optional<Status> status =
-          co_await run_with_timeout(read_batch(views, copy.team, position), kLogProbeTimeout);
-      if (status.has_value() && status->is_ok()) continue;
-      inventory_.obstacles[node] = {position, status.has_value()};
-      co_return;
+      const bool is_readable = co_await probe_position(views, node, position);
+      if (!is_readable) co_return;
+    }
+    // An earlier plan has cut the copy off. This plan's newest version is yet unknown.
+    const ClusterState& state = views.get()->state;
+    std::optional<UnappliedFork> fork = find_unapplied_fork(state, copy.team);
+    if (!fork.has_value() || !copy.is_replayable) co_return;
+    fork->newest_version = fork->log_version;
+    if (!fork->continues_copy(copy.point)) co_return;
+    ViewHolder returned_logs;
+    returned_logs.update(make_view_of_returned_logs(state, *fork));
+    co_await probe_position(returned_logs, node, copy.point.version);
+  }
+
+  // Records an obstacle, and returns false, unless a log continues the copy after `position`.
+  Task<bool> probe_position(ViewHolder& views, NodeId node, Version position) {
+    const TeamId team = inventory_.copies.at(node).description.team;
+    const std::optional<Status> status =
+        co_await run_with_timeout(read_batch(views, team, position), kLogProbeTimeout);
+    if (status.has_value() && status->is_ok()) co_return true;
+    inventory_.obstacles[node] = {position, status.has_value()};
+    co_return false;
+  }
+
+  // A copy that has yet to persist its team's first ranges receives them from the stream again.
+  Task<> read_first_ranges(ViewHolder& views, CopyDescription& copy) const {
+    if (list_replay_positions(state_, copy).empty()) co_return;
+    const Version end_version = state_.history.timelines.back().get_fork_version(copy.team);
+    StreamCursor cursor(context_.transport, views, copy.team, copy.point.version, {});
+    while (true) {
+      const Result<CursorBatch> next = co_await cursor.read_next();
+      if (!next.is_ok()) co_return;
+      copy.ranges = list_created_ranges(next->batch);
+      if (!copy.ranges.empty() || next->batch.end_version >= end_version) co_return;
     }
   }
 
@@ -226,12 +278,14 @@ Task<RecoveryPlan> plan_recovery_at(ControllerContext context, ClusterState stat
   co_return co_await collector.make_plan();
 }
 
-Task<Status> persist_copies(ControllerContext context) {
+Task<Status> persist_copies(ControllerContext context, Version newest_version) {
+  const Version timeline = context.store.get_state().generations.back().start_version;
+  const DescribeCopyRequest request{.should_persist = true,
+                                    .kept_point = {timeline, newest_version}};
   const Instant deadline = context.runtime.get_time() + context.options.phase_timeout;
   while (true) {
     CopySurvey copies = list_storage_nodes(context.registry);
-    const Status status =
-        co_await fetch_copy_descriptions(context.transport, copies, {.should_persist = true});
+    const Status status = co_await fetch_copy_descriptions(context.transport, copies, request);
     CIRRUS_CO_RETURN_IF_ERROR(status);
     const auto copy = std::ranges::find_if(copies, [](const auto& entry) {
       const CopyDescription& description = entry.second.description;

@@ -25,8 +25,9 @@ Task<Result<RecoveryPlan>> plan_recovery(ControllerContext context, bool has_gen
 Task<RecoveryPlan> plan_recovery_at(ControllerContext context, ClusterState state,
                                     const LogFence& fence, RecoveryPoint point);
 
-// Makes the committed versions of all running copies durable, so that no crash changes a source
-// after the logs are given up. The message of an error completes the phrase "waiting for".
-Task<Status> persist_copies(ControllerContext context);
+// Makes all running copies durable, so that no crash changes a source after the logs are given up.
+// That includes the unconfirmed versions up to `newest_version`, which the accepted plan keeps. The
+// message of an error completes the phrase "waiting for".
+Task<Status> persist_copies(ControllerContext context, Version newest_version);
 
 }  // namespace cirrus::controller

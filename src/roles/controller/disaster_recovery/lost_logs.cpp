@@ -45,14 +45,12 @@ void extend_readable_versions(const RecoveryPoint& point, Version fork_version,
   const Version common_version = std::min(fork_version, std::ranges::min(point.group_versions));
   for (size_t index = 0; index < generation.log_groups.size(); ++index) {
     LogGroup& group = generation.log_groups[index];
-    // A forced recovery has chosen the successor's versions without the logs that it gave up.
-    if (group.forced_version.has_value()) continue;
     const Version version = std::min(point.group_versions[index], fork_version);
     if (version <= group.last_readable_version.value_or(version)) continue;
     // The successor's logs may have trimmed their copy of the tail.
     successor.begin_version = std::max(successor.begin_version, common_version);
-    group.last_readable_version =
-        version < successor.begin_version ? std::optional(version) : std::nullopt;
+    const bool has_gap = version < group.last_surviving_version.value_or(successor.begin_version);
+    group.last_readable_version = has_gap ? std::optional(version) : std::nullopt;
   }
 }
 
@@ -130,6 +128,12 @@ void record_lost_versions(const RecoveryPoint& point, Generation& generation) {
   }
 }
 
+void record_forced_versions(const RecoveryPoint& point, Generation& generation) {
+  for (size_t index = 0; index < generation.log_groups.size(); ++index) {
+    generation.log_groups[index].forced_version = point.group_versions[index];
+  }
+}
+
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
   std::vector<Generation>& generations = state.generations;
   const Version position =
@@ -184,6 +188,8 @@ Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterS
       }
     }
     extend_readable_versions(*point, fork_version, generations[index], generations[index + 1]);
+    if (generations[index].log_groups.front().forced_version.has_value())
+      record_forced_versions(*point, generations[index]);
   }
   co_return Status();
 }

@@ -13,6 +13,9 @@ std::map<size_t, Version> find_applied_versions(const ControllerContext& context
 // Records where the log groups of `generation` end, if they do not reach `point`.
 void record_lost_versions(const RecoveryPoint& point, Generation& generation);
 
+// Records the last version that each log group of `generation` supplies to a forced recovery.
+void record_forced_versions(const RecoveryPoint& point, Generation& generation);
+
 // A retirement rests on reports from storage, which a restore from snapshots may have undone. If
 // all registered copies of a team precede the generations of `state`, prepends the retired ones
 // that a node's stored state describes and whose logs still exist, as far as those logs are

@@ -113,6 +113,7 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   if (fence.has_value()) status = co_await check_late_replies(*fence, *point);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   if (fence.has_value()) record_lost_versions(*point, state.generations.back());
+  if (is_forced()) record_forced_versions(*point, state.generations.back());
   log_lost_versions(*point);
   status =
       co_await write_generation(std::move(state), layout.generation, kind, point->unproven_logs);
@@ -211,10 +212,7 @@ Task<Status> Recovery::write_accepted_plan(const LogFence& fence, const Recovery
     co_return accepted.to_status();
   }
   state.recovery_plan = *accepted;
-  std::vector<LogGroup>& groups = state.generations.back().log_groups;
-  for (size_t index = 0; index < groups.size(); ++index) {
-    groups[index].forced_version = point.group_versions[index];
-  }
+  record_forced_versions(point, state.generations.back());
   state.history.lineage.begin_incarnation(draw_identifier(context_.runtime.get_random()),
                                           IncarnationCause::lossy_recovery);
   const Status status = co_await context_.store.write(std::move(state));
@@ -231,8 +229,11 @@ Task<Status> Recovery::write_accepted_plan(const LogFence& fence, const Recovery
 // node may have failed, or a node that knows of later commits may have returned.
 Task<Status> Recovery::check_accepted_plan(const LogFence& fence, const RecoveryPoint& point) {
   const ClusterState& state = context_.store.get_state();
-  if (get_known_committed_version(false) > std::ranges::min(point.group_versions)) {
-    const Status status = co_await persist_copies(context_);
+  const StoredRecoveryPlan* accepted_plan = state.find_accepted_plan();
+  const Version newest_version = accepted_plan == nullptr ? 0 : accepted_plan->newest_version;
+  if (std::max(get_known_committed_version(false), newest_version) >
+      std::ranges::min(point.group_versions)) {
+    const Status status = co_await persist_copies(context_, newest_version);
     if (!status.is_ok()) report_progress(RecoveryPhase::fence, status.get_error().message);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }

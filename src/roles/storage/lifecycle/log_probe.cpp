@@ -1,5 +1,6 @@
 #include "roles/storage/lifecycle/log_probe.h"
 
+#include "cluster/disaster_recovery/returned_logs.h"
 #include "cluster/streams/stream_cursor.h"
 #include "runtime/combinators.h"
 
@@ -18,6 +19,8 @@ Task<bool> read_beyond_point(RoleContext context, TeamId team, HistoryPoint poin
 }  // namespace
 
 Task<bool> probe_logs(RoleContext context, TeamId team, HistoryPoint point) {
+  const std::optional<UnappliedFork> fork = find_unapplied_fork(context.views.get()->state, team);
+  if (fork.has_value() && fork->continues_copy(point)) co_return true;
   const std::optional<bool> can_continue =
       co_await run_with_timeout(read_beyond_point(context, team, point), kLogProbeTimeout);
   co_return can_continue.value_or(false);

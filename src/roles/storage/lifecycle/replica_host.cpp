@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/probe.h"
+#include "cluster/disaster_recovery/returned_logs.h"
 #include "roles/storage/lifecycle/copy_provenance.h"
 #include "roles/storage/replica.h"
 #include "roles/storage/transfer/copy_confirmation.h"
@@ -95,7 +96,12 @@ Task<> ReplicaHost::handle_next_failure() {
     lifecycle_.record_stale_copy(ErrorCode::history_diverged, std::move(description));
     context_.runtime.log(Severity::info, "storage_stopped", "{}", error.message);
   } else if (is_diverged || error.code == ErrorCode::stream_trimmed) {
-    lifecycle_.record_stale_copy(error.code, std::move(description));
+    // Like a trimmed copy, one that an unapplied plan has cut off retries the logs after the next.
+    const std::optional<UnappliedFork> fork =
+        find_unapplied_fork(context_.views.get()->state, description.team);
+    const bool may_continue = fork.has_value() && fork->is_reached_by(description.point);
+    lifecycle_.record_stale_copy(may_continue ? ErrorCode::stream_trimmed : error.code,
+                                 std::move(description));
     context_.runtime.log(Severity::warning, is_diverged ? "storage_diverged" : "storage_trimmed",
                          "{}", error.to_string());
   } else if (error.code == kEngineStopped) {

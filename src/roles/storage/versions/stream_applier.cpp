@@ -2,7 +2,9 @@
 
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
+#include "cluster/disaster_recovery/returned_logs.h"
 #include "roles/storage/transfer/copy_confirmation.h"
+#include "runtime/combinators.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
@@ -34,30 +36,102 @@ bool has_earlier_dropped_rows(const ShardMap& shards, const KeyRange& range, Ver
   });
 }
 
+// The plan replaces the team of a copy that lacks its newest version, and a copy that had followed
+// the recovery could no longer read returning logs. Returns the version at which `batch`, which
+// follows `position`, now ends for that reason.
+std::optional<Version> truncate_at_fork(const ClusterState& state, TeamId team, Version position,
+                                        StreamBatch& batch) {
+  const std::optional<UnappliedFork> fork = find_unapplied_fork(state, team);
+  if (!fork.has_value() || fork->fork_version >= fork->newest_version ||
+      position > fork->fork_version || batch.end_version <= fork->fork_version) {
+    return std::nullopt;
+  }
+  batch.end_version = fork->fork_version;
+  std::erase_if(batch.entries,
+                [&](const StreamEntry& entry) { return entry.version > batch.end_version; });
+  return batch.end_version;
+}
+
+Task<> wait_for_view_change(ViewHolder& views) { co_await views.wait_for_change(); }
+
 }  // namespace
 
 Task<> StreamApplier::follow_stream() {
-  StreamCursor cursor(
-      state_.context.transport, state_.context.views, state_.team, state_.versions.get_applied(),
-      {.local_node = state_.context.node.id,
-       .timeline = state_.versions.locate_version(state_.versions.get_applied()).timeline});
   while (!state_.termination.is_stranded()) {
-    const Result<CursorBatch> batch = co_await cursor.read_next();
-    if (!batch.is_ok()) {
-      state_.termination.strand(batch.get_error());
-      break;
-    }
-    state_.versions.set_followed_view(cursor.get_view());
-    co_await apply_batch(*batch);
-    if (state_.termination.is_stranded()) break;
-    co_await wait_for_memory();
-    // A fetch that waits for a stalled disk keeps all later mutations of incomplete ranges.
-    if (fetch_version_ != kNever && deferred_byte_count_ > kMaxDeferredBytes) {
-      co_await fetch_ended_.wait();
-    }
+    Status status = co_await read_logs();
+    cursor_.reset();
+    if (!status.is_ok()) status = co_await read_returned_logs(status.get_error());
+    if (!status.is_ok()) state_.termination.strand(status.get_error());
   }
   co_await persist_committed_versions();
   state_.termination.fail(state_.termination.get_strand_reason());
+}
+
+void StreamApplier::commit_received_versions(const HistoryPoint& point) {
+  if (cursor_.has_value() && cursor_->mark_committed(point))
+    state_.versions.advance_committed(point.version);
+}
+
+// Succeeds only once the copy is stranded.
+Task<Status> StreamApplier::read_logs() {
+  const VersionTracker& versions = state_.versions;
+  StreamCursor& cursor = cursor_.emplace(
+      state_.context.transport, state_.context.views, state_.team, versions.get_applied(),
+      StreamCursorOptions{.local_node = state_.context.node.id,
+                          .timeline = versions.locate_version(versions.get_applied()).timeline});
+  while (!state_.termination.is_stranded()) {
+    Result<CursorBatch> next = co_await cursor.read_next();
+    CIRRUS_CO_RETURN_IF_ERROR(next);
+    const std::optional<Version> fork_version = truncate_at_fork(
+        cursor.get_view()->state, state_.team, versions.get_applied(), next->batch);
+    co_await consume_batch(cursor.get_view(), *next);
+    if (!fork_version.has_value()) continue;
+    CIRRUS_PROBE("an outdated copy stops at the fork of a lossy recovery");
+    co_return make_error(ErrorCode::stream_trimmed,
+                         "the logs of team {} end at version {}, before the newest version of the "
+                         "recovery plan",
+                         state_.team, *fork_version);
+  }
+  co_return Status();
+}
+
+// Returns `end_of_logs` unless the accepted plan continues the copy from logs that have returned.
+// Succeeds once it has read those, or the view has changed.
+Task<Status> StreamApplier::read_returned_logs(Error end_of_logs) {
+  const std::shared_ptr<const ClusterView> view = state_.context.views.get();
+  const HistoryPoint point = state_.versions.locate_version(state_.versions.get_committed());
+  const std::optional<UnappliedFork> fork = find_unapplied_fork(view->state, state_.team);
+  if (!fork.has_value() || !fork->continues_copy(point)) co_return end_of_logs;
+  CIRRUS_PROBE("a copy reads logs that a lossy recovery has given up");
+  ViewHolder views;
+  views.update(make_view_of_returned_logs(view->state, *fork));
+  StreamCursor cursor(state_.context.transport, views, state_.team, point.version,
+                      {.local_node = state_.context.node.id});
+  const CursorBatch rollback{point.version, {{}, point.version, point.version}};
+  co_await consume_batch(views.get(), rollback);
+  while (!state_.termination.is_stranded() && state_.context.views.get() == view &&
+         state_.versions.get_committed() < fork->get_end_version()) {
+    std::optional<Result<CursorBatch>> next;
+    co_await race(store_result(cursor.read_next(), next),
+                  wait_for_view_change(state_.context.views));
+    if (!next.has_value()) break;
+    CIRRUS_CO_RETURN_IF_ERROR(*next);
+    co_await consume_batch(views.get(), **next);
+  }
+  co_return Status();
+}
+
+// Applies `batch`, which was read under `view`, and waits until the replica can take another.
+Task<> StreamApplier::consume_batch(std::shared_ptr<const ClusterView> view,
+                                    const CursorBatch& batch) {
+  state_.versions.set_followed_view(view);
+  co_await apply_batch(batch);
+  if (state_.termination.is_stranded()) co_return;
+  co_await wait_for_memory();
+  // A fetch that waits for a stalled disk keeps all later mutations of incomplete ranges.
+  if (fetch_version_ != kNever && deferred_byte_count_ > kMaxDeferredBytes) {
+    co_await fetch_ended_.wait();
+  }
 }
 
 // The node's memory may hold the last copy of these versions.

@@ -26,6 +26,10 @@ class StreamApplier {
   // Returns after it has reported a failure to the state.
   Task<> follow_stream();
 
+  // Commits the applied versions up to `point`, although no log has confirmed them.
+  // Requires: an accepted recovery plan keeps them.
+  void commit_received_versions(const HistoryPoint& point);
+
   // Clears the rows of each range that has left the team, once another node confirms a copy.
   Task<> delete_dropped_rows();
 
@@ -63,6 +67,9 @@ class StreamApplier {
     Bytes value;
   };
 
+  Task<Status> read_logs();
+  Task<Status> read_returned_logs(Error end_of_logs);
+  Task<> consume_batch(std::shared_ptr<const ClusterView> view, const CursorBatch& batch);
   bool must_wait_for_memory() const;
   Task<> wait_for_memory();
   Task<> persist_committed_versions();
@@ -92,6 +99,7 @@ class StreamApplier {
 
   ReplicaState& state_;
   RowReader& reader_;
+  std::optional<StreamCursor> cursor_;  // Set while read_logs() runs.
   // Keeps a page from being installed in the middle of a version.
   FairSemaphore writer_lock_{1};
   size_t slice_row_count_ = 0;
