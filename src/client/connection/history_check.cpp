@@ -10,16 +10,27 @@ namespace cirrus::client {
 namespace {
 
 constexpr Duration kAnswerTimeout = 1500ms;
+// How long silent addresses delay a client for which may_predate_former_coordinators() holds.
+constexpr Duration kObjectionTimeout = 600ms;
+
+// Disk formats 1 and 2 record no former coordinators. A cluster file with an incarnation is newer
+// than those formats, and after a marked restore the operator replaces the outdated files.
+bool may_predate_former_coordinators(const ClusterFile& cluster_file, const ClientView& view) {
+  const std::vector<Incarnation>& incarnations = view.lineage.incarnations;
+  const bool is_upgraded =
+      incarnations.empty() || (incarnations.front().parent_id == 0 &&
+                               incarnations.front().cause != IncarnationCause::creation);
+  return is_upgraded && view.lineage.get_restore_id() == 0 &&
+         cluster_file.incarnation.instance_id != view.instance_id;
+}
 
 bool was_coordinator(const Address& address, const ClientView& view) {
   return std::ranges::count(view.coordinators, address) > 0 ||
          std::ranges::count(view.former_coordinators, address) > 0;
 }
 
-bool has_coordinators_of(const ElectionState& state, const ClientView& view) {
-  return state.membership.has_value() &&
-         std::ranges::is_permutation(get_addresses(state.membership->coordinators),
-                                     view.coordinators);
+bool has_coordinators_of(const Membership& membership, const ClientView& view) {
+  return std::ranges::is_permutation(get_addresses(membership.coordinators), view.coordinators);
 }
 
 }  // namespace
@@ -48,15 +59,18 @@ Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView
   if (accounted_count >= required_count) co_return true;
 
   CIRRUS_PROBE("client asks the addresses of its cluster file that a view does not name");
-  CallSet<Address, ElectionState> calls(transport.get_runtime(), kAnswerTimeout);
+  const bool does_silence_count = may_predate_former_coordinators(cluster_file, view);
+  CallSet<Address, ElectionState> calls(transport.get_runtime(),
+                                        does_silence_count ? kObjectionTimeout : kAnswerTimeout);
   for (const Address& address : unknown_addresses) {
     calls.add(address, transport.call({address, kCoordinatorService}, GetElectionRequest{}));
   }
   while (const auto completion = co_await calls.read_next()) {
     const Result<ElectionState>& state = completion->result;
-    if (state.is_ok() && has_coordinators_of(*state, view) && ++accounted_count == required_count) {
-      co_return true;
-    }
+    const bool is_accounted = state.is_ok() && state->membership.has_value()
+                                  ? has_coordinators_of(*state->membership, view)
+                                  : does_silence_count;
+    if (is_accounted && ++accounted_count == required_count) co_return true;
   }
   co_return false;
 }

@@ -73,10 +73,17 @@ Task<std::optional<CoordinatorReplacement>> query_lost_coordinators(
     rpc::Transport& transport, std::vector<Address> coordinators) {
   CallSet<Address, FindLostCoordinatorsReply> calls(transport.get_runtime(), kQueryTimeout);
   const FindLostCoordinatorsRequest request{coordinators};
-  for (const Address& node : coordinators) {
+  const auto send_request = [&](const Address& node) {
     calls.add(node, transport.call({node, kCoordinatorService}, request));
-  }
+  };
+  std::ranges::for_each(coordinators, send_request);
+  HashSet<Address> retried_addresses;
   while (const auto completion = co_await calls.read_next()) {
+    // An idle connection may date from before the power loss.
+    if (completion->result.has_error(ErrorCode::connection_failed) &&
+        retried_addresses.insert(completion->key).second) {
+      send_request(completion->key);
+    }
     if (!completion->result.is_ok()) continue;
     if (completion->result->replacement.has_value()) co_return completion->result->replacement;
     calls.shorten_timeout(kStragglerTimeout);

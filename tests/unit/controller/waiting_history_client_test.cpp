@@ -1,5 +1,6 @@
 // A client of a later history reaches a coordinator that has been restored from a snapshot.
 
+#include "client/connection/history_check.h"
 #include "unit/controller/restore_plan.h"
 #include "unit/controller/single_history_fixture.h"
 
@@ -171,6 +172,31 @@ TEST_F(SingleHistory, OutdatedClusterFileWorksAfterARestartOfAllNodes) {
   Process& client = cluster->get_client();
   auto& database = client.emplace<Database>(client.get_runtime(), outdated_file, DatabaseOptions());
   EXPECT_TRUE(cluster->run(database.wait_until_connected(5s)).is_ok());
+}
+
+// The running coordinators stand for a later history, and `view` for a restored or upgraded one.
+TEST_F(SingleHistory, SilentAddressesCountOnlyForAFileThatMayPredateTheUpgrade) {
+  ClusterFile file = cluster->get_cluster_file();
+  ClientView view{.coordinators = {coordinators[0]->get_address()},
+                  .instance_id = 1,
+                  .skipped_versions = {{1, 2}}};
+  const auto is_accounted = [&] {
+    return cluster->run(client::is_cluster_file_accounted(cluster->get_transport(), view, file));
+  };
+  EXPECT_FALSE(is_accounted());
+  coordinators[1]->pause();
+  coordinators[2]->pause();
+  EXPECT_TRUE(is_accounted());
+  file.incarnation.instance_id = view.instance_id;
+  EXPECT_FALSE(is_accounted());
+
+  file.incarnation = {};
+  using enum IncarnationCause;
+  for (const IncarnationCause cause : {creation, forced_coordinators, restore}) {
+    view.lineage = {};
+    view.lineage.begin_incarnation(1, cause);
+    EXPECT_EQ(is_accounted(), cause == forced_coordinators) << get_cause_name(cause);
+  }
 }
 
 }  // namespace

@@ -272,14 +272,7 @@ Version Recovery::get_known_committed_version(bool is_forced) const {
 
 Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration elapsed) {
   const bool is_loss_accepted = is_forced() || is_force_requested();
-  // No state names every restored disk, so only an operator knows that all their nodes run.
   const Lineage& lineage = context_.store.get_state().history.lineage;
-  if (lineage.has_pending_restore() && !is_loss_accepted) {
-    return make_error(ErrorCode::unavailable,
-                      "an operator to accept the plan of restore {:x}; start every restored node, "
-                      "and then run `cirruskv recover`",
-                      lineage.get_restore_id());
-  }
   RecoveryConditions conditions{
       .known_committed_version = get_known_committed_version(is_loss_accepted),
       .has_restart_wait_ended = elapsed >= context_.options.restarted_log_wait,
@@ -295,6 +288,13 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
         std::max(conditions.known_committed_version, fence.get_witnesses().get_committed_version());
   }
   Result<RecoveryPoint> point = fence.choose_point(conditions);
+  // No state names every restored disk, so only an operator knows that all their nodes run.
+  if (point.is_ok() && lineage.has_pending_restore() && !is_loss_accepted) {
+    return make_error(ErrorCode::unavailable,
+                      "an operator to accept the plan of restore {:x}; start every restored node, "
+                      "and then run `cirruskv recover`",
+                      lineage.get_restore_id());
+  }
   if (!point.is_ok() || point->is_continuous || conditions.may_use_minority) return point;
 
   if (!team_wait_.has_value() || team_wait_->get_recovery_version() != point->recovery_version) {
