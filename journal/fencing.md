@@ -10,6 +10,7 @@ Nodes and clients inferred a restore from majorities and a 600 ms timeout. A cli
 | An unmarked node never moves across a restore. | Moving if it has seen nothing beyond the fork: a running node can pass the fork after the check. |
 | Only a completed restore fences. | Fencing on any mark: one mistaken mark would stop a live cluster. |
 | A fenced node stays up and reports to the coordinators. | Exiting: `status` could not list it. |
+| A node with a committed version beyond the fork in a known timeline is fenced too, unless a team is suspended. It then joins, and quarantines what the new history lacks. | Always fencing: `recover` could not read the last copies of a team that was down during the plan. |
 | A marked restore always waits for an accepted plan. | An unattended recovery once all logs and members have registered: the newest snapshot may be on a spare that no older state names, and that is still opening its disk. |
 
 ## Clients
@@ -20,7 +21,8 @@ incarnation, so it was weaker than 0.3.0. The evidence that such a client does h
 | Decision | Alternative, and why it lost |
 |---|---|
 | A history must account for a majority of the file's addresses. | The check of 0.3.0, which needed that majority to object within 600 ms, so an outage passed it. All addresses: one dead address in a written file would block a client. |
-| The register lists 64 former coordinators. | Asking the addresses only: an outdated file of an ordinary cluster would stop working. It still does if its majority was replaced before the upgrade. |
+| The register lists 64 former coordinators. | Asking the addresses only: an outdated file of an ordinary cluster would stop working. |
+| In an upgraded cluster without a marked restore, silence counts for a client without the `.incarnation` file. | No exception, as in 2c067838: a model that tested it found that a read-only file from before a machine replacement stopped working with the upgrade. That client has the same inputs as one of a stopped later history. |
 | The check starts with the first recovery that skips versions. | Always: a file with mostly wrong addresses would fail although no restore is possible. |
 | A client waits if the check fails, unless it knows that an operator has begun the other history. | `history_diverged`: the addresses may be aliases that are briefly unreachable, and a client of a paused history did not resume with it. |
 | The check also applies to descendants of the client's incarnation. | Exempting them: a copied cluster file can be newer than the `.incarnation` file beside it. |

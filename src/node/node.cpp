@@ -294,7 +294,7 @@ class Node {
           view->state.history.locate_version(metadata_.get_position(), kMetadataDeltaStream);
     }
     report.branch_version = coordinator_->get_published_history().branch_version;
-    report.history_position = coordinator_->get_published_history().get_position();
+    report.history_position = get_history_position();
     report.epoch = coordinator_->get_membership_number() / kMembershipsPerEpoch;
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
     for (RoleHealth& role : report.roles)
@@ -322,6 +322,17 @@ class Node {
     }
     resources_.fill_report(report);
     return report;
+  }
+
+  // The roles may follow a new timeline before the node has recorded its view.
+  HistoryPosition get_history_position() const {
+    HistoryPosition position = coordinator_->get_published_history().get_position();
+    auto& [timeline, version] = position.point;
+    if (log_host_ != nullptr)
+      version = std::max(version, log_host_->get_committed_version(timeline));
+    const StorageProgress copy = storage_ != nullptr ? storage_->get_progress() : StorageProgress();
+    if (copy.timeline == timeline) version = std::max(version, copy.committed_version);
+    return position;
   }
 
   // Only a view of the controller can rule out lost commits in a log or copy.

@@ -118,6 +118,14 @@ class DiskLogHost final : public LogHost {
            });
   }
 
+  Version get_committed_version(Version timeline) const override {
+    Version version = 0;
+    for (const auto& [id, log] : logs_) {
+      version = std::max(version, log->get_committed_version(timeline));
+    }
+    return version;
+  }
+
   bool is_recruitment_awaiting_space() const override {
     return std::ranges::any_of(pending_logs_, &PendingLog::is_awaiting_space);
   }

@@ -25,6 +25,9 @@ class LogHost {
   // running at any time since the previous call.
   virtual bool poll_lost_commits() = 0;
 
+  // Returns the highest version that a log of `timeline` knows to be committed, or 0.
+  virtual Version get_committed_version(Version timeline) const = 0;
+
   // See the fields of NodeReport.
   virtual bool is_recruitment_awaiting_space() const = 0;
   virtual TeamId get_unconfirmed_team() const = 0;

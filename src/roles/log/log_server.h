@@ -32,6 +32,10 @@ class LogServer final : public Role {
   // Only the log of a published generation receives appends.
   bool has_appended_records() const { return store_->get_last_version() > start_version_; }
 
+  Version get_committed_version(Version timeline) const {
+    return timeline == start_version_ ? store_->get_seen_committed_version() : 0;
+  }
+
   RoleHealth get_health() const override;
   std::vector<Metric> get_metrics() const override;
 

@@ -5,6 +5,7 @@
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/controller/restore_plan.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -223,6 +224,103 @@ TEST_F(AnnouncedRestore, IncarnationOfAnotherInstanceIsReplaced) {
   file.incarnation = {1, 2};
   EXPECT_EQ(read_with_new_client(file), "after");
   EXPECT_EQ(file.incarnation.instance_id, cluster->inspect().view->state.instance_id);
+}
+
+// The snapshots are of one generation, and only those of `late_nodes` hold kLateValue.
+class LateSnapshot : public ClusterFixture {
+ protected:
+  static constexpr BytesView kLateValue = "committed between the snapshots";
+
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+         .coordinator_count = 3});
+    ASSERT_TRUE(cluster->set_value("key", "before").is_ok());
+  }
+
+  void restore_without(const ProcessList& late_nodes) {
+    const ProcessList nodes = get_other_nodes(late_nodes);
+    std::vector<DiskImage> snapshots;
+    get_world().run_for(60s);
+    for (const Process* node : nodes) snapshots.push_back(node->snapshot_disk());
+    const GenerationId generation = cluster->inspect().view->get_generation().id;
+    ASSERT_TRUE(cluster->set_value("key", Bytes(kLateValue)).is_ok());
+    get_world().run_for(late_nodes == ProcessList{get_log()} ? 1s : 60s);
+    ASSERT_EQ(cluster->inspect().view->get_generation().id, generation);
+    for (Process* node : cluster->get_nodes()) node->crash();
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index]->restore_disk(snapshots[index]);
+    }
+    for (Process* node : cluster->get_nodes()) {
+      ASSERT_TRUE(cluster->mark_restored(*node, kRestoreId).is_ok());
+    }
+    for (Process* node : nodes) node->restart();
+    get_world().run_for(60s);
+    EXPECT_FALSE(fetch_status().is_available);
+  }
+
+  void accept_plan() {
+    ASSERT_TRUE(accept_restore_plan(*cluster, {cluster->get_machines()[0].nodes[0]}).is_ok());
+    get_world().run_for(10s);
+  }
+
+  void start_nodes(const ProcessList& nodes) {
+    for (Process* node : nodes) node->restart();
+    get_world().run_for(10s);
+  }
+
+  void expect_durable_fence(Process& node) {
+    start_nodes({&node});
+    EXPECT_TRUE(cluster->is_fenced(node));
+    node.lose_power();
+    start_nodes({&node});
+    EXPECT_TRUE(has_problem("is fenced"));
+    EXPECT_TRUE(has_bytes_in_directory(node, "", kLateValue));
+    EXPECT_EQ(read_key(), "before");
+  }
+
+  Bytes read_key() {
+    cluster->reopen_database();
+    const Result<std::optional<Bytes>> value = cluster->get_value("key");
+    return value.is_ok() ? value->value_or("absent") : value.get_error().to_string();
+  }
+
+  Process* get_log() { return cluster->get_machines()[2].nodes[1]; }
+  Process* get_storage(size_t machine) { return cluster->get_machines()[machine].nodes[2]; }
+};
+
+TEST_F(LateSnapshot, CopyThatStartsBeforeThePlanKeepsItsCommits) {
+  ASSERT_NO_FATAL_FAILURE(restore_without({get_storage(2)}));
+  start_nodes({get_storage(2)});
+  ASSERT_NO_FATAL_FAILURE(accept_plan());
+  EXPECT_EQ(read_key(), kLateValue);
+}
+
+TEST_F(LateSnapshot, CopyThatStartsAfterThePlanIsFenced) {
+  ASSERT_NO_FATAL_FAILURE(restore_without({get_storage(2)}));
+  ASSERT_NO_FATAL_FAILURE(accept_plan());
+  expect_durable_fence(*get_storage(2));
+}
+
+TEST_F(LateSnapshot, LogThatStartsAfterThePlanIsFenced) {
+  ASSERT_NO_FATAL_FAILURE(restore_without({get_log()}));
+  cluster->add_machine({kLogOnly});
+  ASSERT_NO_FATAL_FAILURE(accept_plan());
+  expect_durable_fence(*get_log());
+}
+
+TEST_F(LateSnapshot, LastCopiesOfATeamAreNotFenced) {
+  const ProcessList members = {get_storage(0), get_storage(1), get_storage(2)};
+  ASSERT_NO_FATAL_FAILURE(restore_without(members));
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  ASSERT_EQ(fetch_status().controller.value().recovery.phase, RecoveryPhase::complete);
+  start_nodes(members);
+  for (const Process* node : members) EXPECT_FALSE(cluster->is_fenced(*node));
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  accept_reported_losses(*cluster);
+  EXPECT_EQ(read_key(), kLateValue);
 }
 
 }  // namespace

@@ -22,6 +22,16 @@ Error make_fork_error(const Address& node) {
       node.to_string());
 }
 
+// A later version of a known timeline fences no node while a team is suspended, because `recover`
+// may need the copy or the log of that node. The node quarantines what the new history lacks.
+IncarnationRelation compare_with_state(const NodeReport& report, const ClusterState& state) {
+  HistoryPosition position = report.history_position;
+  if (state.team_suspension.has_value() || state.find_accepted_plan() != nullptr) {
+    position.point.version = position.point.timeline;
+  }
+  return compare_with_history(position, state.history);
+}
+
 }  // namespace
 
 HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher& publisher)
@@ -38,15 +48,15 @@ void HistoryGuard::add_handlers(rpc::Service& service) {
 Status HistoryGuard::check_node(const NodeReport& report) const {
   const ClusterState& state = context_.store.get_state();
   if (state.instance_id == 0) return {};
-  const auto is_excluded_by = [&](const History& history) {
-    const IncarnationRelation relation = compare_with_history(report.history_position, history);
+  const auto is_excluded_by = [&](const ClusterState& value) {
+    const IncarnationRelation relation = compare_with_state(report, value);
     return relation == must_fence || relation == unrelated || relation == must_wait;
   };
   const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
   // A claimed value may never be chosen. A node with a later epoch would replace it.
-  const bool is_excluded = is_excluded_by(state.history);
+  const bool is_excluded = is_excluded_by(state);
   if (!is_excluded && report.epoch <= context_.store.get_membership().get_epoch()) return {};
-  const bool is_final = is_excluded && view != nullptr && is_excluded_by(view->state.history);
+  const bool is_final = is_excluded && view != nullptr && is_excluded_by(view->state);
   return make_error(
       is_final ? ErrorCode::history_diverged : ErrorCode::unavailable,
       "data directory {} at {} has generation {} of a history that incarnation {:016x} of the "
@@ -56,12 +66,12 @@ Status HistoryGuard::check_node(const NodeReport& report) const {
 }
 
 bool HistoryGuard::may_take_view(const NodeReport& report) const {
-  return may_follow_history(report.history_position, publisher_.get_view()->state.history);
+  const IncarnationRelation relation = compare_with_state(report, publisher_.get_view()->state);
+  return relation == same || relation == may_move;
 }
 
 bool HistoryGuard::is_later_node(const NodeReport& report) const {
-  return compare_with_history(report.history_position, context_.store.get_state().history) ==
-         peer_is_outdated;
+  return compare_with_state(report, context_.store.get_state()) == peer_is_outdated;
 }
 
 void HistoryGuard::reconcile_nodes() {
