@@ -23,6 +23,7 @@ const std::map<std::string, Scenario> kScenarios = {
     {"random", run_random_scenario},
     {"disaster", run_disaster_scenario},
     {"lost-disks", run_lost_disks_scenario},
+    {"restore", run_restore_scenario},
     {"recreation", run_recreation_scenario},
     {"availability-zones", run_availability_zone_scenario},
     {"calibration", run_calibration_scenario},

@@ -321,6 +321,7 @@ RunResult run_random_scenario(const RunRequest& request) {
   if (is_unconstrained && request.seed % 50 == 25) return run_recreation_scenario(request);
   if (is_unconstrained && request.seed % 10 == 0) return run_disaster_scenario(request);
   if (is_unconstrained && request.seed % 20 == 15) return run_lost_disks_scenario(request);
+  if (is_unconstrained && request.seed % 20 == 7) return run_restore_scenario(request);
   return RandomRun(request.seed, draw_plan(request)).run();
 }
 

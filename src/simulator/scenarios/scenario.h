@@ -42,6 +42,10 @@ RunResult run_disaster_scenario(const RunRequest& request);
 // that `cirruskv recover` lists. It takes a twentieth of the seeds of run_random_scenario().
 RunResult run_lost_disks_scenario(const RunRequest& request);
 
+// Restores marked snapshots of different instants, and checks that `cirruskv recover` keeps every
+// commit that they hold. It takes a twentieth of the seeds of run_random_scenario().
+RunResult run_restore_scenario(const RunRequest& request);
+
 // Wipes a cluster and creates it again under running clients, which must fail without an effect.
 RunResult run_recreation_scenario(const RunRequest& request);
 
