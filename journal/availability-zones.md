@@ -20,6 +20,8 @@ during a rolling restart. So it shares none for placement, and `status` counts i
 
 Teams without a spare cannot exchange members without dropping to two copies. One team is evacuated instead, which copies its data twice. It starts only with
 space for 1.5 times that data, because the bytes in flight count at both ends and would otherwise reverse the decision.
+The first version dissolved a team for every exchange that lowered the skew. In a model with 24, 12 and 12 nodes it went from 16 teams to 13, because the freed nodes were all in the large
+availability zone. Capacity is now given up only for a team that one availability zone holds entirely.
 
 The spread of logs outranks a node's penalty, which lasts up to 16 minutes: an availability zone with one log machine would otherwise stay unused for that long after
 repeated outages. It cannot outrank a fresh fault, or a recovery would recruit the same failing node forever. A sixteenth of the penalty is the compromise.

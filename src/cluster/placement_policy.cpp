@@ -101,6 +101,32 @@ bool should_exchange_members(NodeSpan receiver, NodeSpan donor) {
   return false;
 }
 
+DonorSearch::DonorSearch(const TeamNodes& teams, NodeSpan spares, size_t replica_count)
+    : teams_(teams) {
+  std::vector<NodeInfo> nodes(spares.begin(), spares.end());
+  for (const auto& [id, members] : teams) nodes.insert(nodes.end(), members.begin(), members.end());
+  std::map<std::string_view, size_t> node_counts;
+  for (const NodeInfo& node : nodes) ++node_counts[node.availability_zone];
+  const size_t limit = teams.size() * compute_availability_zone_limit(replica_count, nodes);
+  size_t capacity = 0;
+  for (const auto& [name, count] : node_counts) {
+    capacity += name.empty() ? count : std::min(count, limit);
+  }
+  can_spread_all_teams_ = capacity >= teams.size() * replica_count;
+}
+
+std::vector<TeamId> DonorSearch::list_donors(TeamId receiver) const {
+  const std::vector<NodeInfo>& members = teams_.at(receiver);
+  const bool is_in_one_availability_zone =
+      count_colocated_members(members, members.front()) + 1 == members.size();
+  std::vector<TeamId> donors;
+  if (!can_spread_all_teams_ && !is_in_one_availability_zone) return donors;
+  for (const auto& [id, donor] : teams_) {
+    if (id != receiver && should_exchange_members(members, donor)) donors.push_back(id);
+  }
+  return donors;
+}
+
 size_t compute_availability_zone_limit(size_t replica_count, NodeSpan storage_nodes) {
   const size_t count = std::max<size_t>(list_availability_zones(storage_nodes).size(), 1);
   return (replica_count + count - 1) / count;

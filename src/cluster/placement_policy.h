@@ -11,6 +11,7 @@
 // A node without an availability zone shares none. So a cluster without labels has no skew, and a
 // cluster that is being labelled moves only the members that are known to share one.
 
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -43,6 +44,24 @@ const NodeInfo* find_member_to_replace(NodeSpan members, const NodeInfo& candida
 // Rule 3 without a free node: whether an exchange of two members lowers both the skew of `receiver`
 // and the sum for both sets.
 bool should_exchange_members(NodeSpan receiver, NodeSpan donor);
+
+// The nodes of each team.
+using TeamNodes = std::map<TeamId, std::vector<NodeInfo>>;
+
+// Finds the teams that may be dissolved, so that a member can lower the skew of a receiving team.
+// If the availability zones are too uneven for new teams to take their place, that costs capacity,
+// and is done only for a receiver that one availability zone holds entirely.
+class DonorSearch {
+ public:
+  // `teams` must outlive the object.
+  DonorSearch(const TeamNodes& teams, NodeSpan spares, size_t replica_count);
+
+  std::vector<TeamId> list_donors(TeamId receiver) const;
+
+ private:
+  const TeamNodes& teams_;
+  bool can_spread_all_teams_ = false;
+};
 
 // The most members of a new team that one availability zone may have.
 size_t compute_availability_zone_limit(size_t replica_count, NodeSpan storage_nodes);

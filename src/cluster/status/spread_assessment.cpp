@@ -124,20 +124,19 @@ class SpreadAssessment {
 
   void check_teams() {
     const std::vector<NodeInfo> spares = list_spares(status_);
-    std::map<TeamId, std::vector<NodeInfo>> teams;
+    TeamNodes teams;
     for (const TeamStatus& team : status_.controller->teams) {
       teams[team.team.id] = update_labels(list_nodes(team.team.members));
     }
+    const size_t replica_count = status_.view->state.configuration.replica_count;
+    const DonorSearch search(teams, spares, replica_count);
     std::vector<TeamId> skewed_teams;
     bool lacks_spare = false;
     for (const auto& [id, members] : teams) {
       if (compute_skew(members) == 0) continue;
-      const bool has_joiner = members.size() > status_.view->state.configuration.replica_count;
-      const auto is_donor = [&](const auto& entry) {
-        return entry.first != id && should_exchange_members(members, entry.second);
-      };
+      const bool has_joiner = members.size() > replica_count;
       const bool has_spare = has_joiner || can_spread(members, spares);
-      if (!has_spare && std::ranges::none_of(teams, is_donor)) continue;
+      if (!has_spare && search.list_donors(id).empty()) continue;
       skewed_teams.push_back(id);
       lacks_spare |= !has_spare;
     }

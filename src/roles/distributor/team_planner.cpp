@@ -444,22 +444,24 @@ std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeCensus& 
 }
 
 TeamId find_team_to_dissolve(const Metadata& metadata, const NodeCensus& census) {
-  std::map<TeamId, std::vector<NodeInfo>> teams;
+  TeamNodes teams;
+  std::vector<TeamId> skewed_teams;
   for (const auto& [id, team] : metadata.get_teams()) {
     if (!is_settled(team, census)) return kNoTeam;
     teams[id] = list_nodes(team.members);
+    if (compute_skew(teams[id]) > 0) skewed_teams.push_back(id);
   }
+  if (skewed_teams.empty()) return kNoTeam;
+  std::vector<NodeInfo> spares;
+  for (const NodeReport* spare : census.get_spares(metadata)) spares.push_back(spare->node);
+  const DonorSearch search(teams, spares, census.get_configuration().replica_count);
   std::pair<size_t, TeamId> best_donor{0, kNoTeam};
-  std::optional<std::vector<const NodeReport*>> spares;
-  for (const auto& [id, nodes] : teams) {
-    if (compute_skew(nodes) == 0) continue;
-    if (!spares.has_value()) spares = census.get_spares(metadata);
-    for (const NodeReport* spare : *spares) {
-      if (find_member_to_replace(nodes, spare->node) != nullptr) return kNoTeam;
+  for (const TeamId id : skewed_teams) {
+    for (const NodeInfo& spare : spares) {
+      if (find_member_to_replace(teams.at(id), spare) != nullptr) return kNoTeam;
     }
-    for (const auto& [donor_id, donor] : teams) {
-      if (donor_id == id || !should_exchange_members(nodes, donor)) continue;
-      best_donor = std::max(best_donor, {compute_skew(donor), donor_id});
+    for (const TeamId donor : search.list_donors(id)) {
+      best_donor = std::max(best_donor, {compute_skew(teams.at(donor)), donor});
     }
   }
   return best_donor.second;

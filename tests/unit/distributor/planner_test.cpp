@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "cluster/placement_policy.h"
 #include "roles/distributor/retention_planner.h"
 #include "roles/distributor/shard_planner.h"
 #include "roles/distributor/team_planner.h"
@@ -174,6 +175,66 @@ TEST_F(PlannerTest, KeepsSparesForTwoZonesOfALargeCluster) {
   add_machines(100);
   run_rounds(3);
   EXPECT_EQ(census.get_spares(metadata).size(), 6);
+}
+
+class LabelledCluster : public PlannerTest {
+ protected:
+  // The machines of add_machines() take turns in the characters of `labels`.
+  void label_machines(std::string_view labels) {
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      nodes[index].report.node.availability_zone = labels.substr(index / 3 % labels.size(), 1);
+    }
+  }
+
+  size_t count_teams_with_skew(size_t skew) const {
+    return std::ranges::count_if(metadata.get_teams(), [&](const auto& entry) {
+      return compute_skew(list_nodes(entry.second.members)) == skew;
+    });
+  }
+};
+
+TEST_F(LabelledCluster, SpreadsEveryTeamOfThreeHundredNodes) {
+  add_machines(99);
+  run_rounds(3);
+  const size_t team_count = metadata.get_teams().size();
+  label_machines("abc");
+  run_rounds(200);
+  EXPECT_EQ(metadata.get_teams().size(), team_count);
+  EXPECT_EQ(count_teams_with_skew(0), team_count);
+  expect_no_further_changes();
+}
+
+TEST_F(LabelledCluster, UnevenAvailabilityZonesCostTeamsOnlyWhileOneHoldsAWholeTeam) {
+  add_nodes(48);
+  run_rounds(3);
+  for (const auto& [id, team] : metadata.get_teams()) {
+    for (size_t index = 0; index < 3; ++index) {
+      const std::string_view labels = id == kFirstTeamId ? "aaa" : id % 2 == 0 ? "aab" : "acc";
+      nodes[team.members[index].node.id - 1].report.node.availability_zone = labels[index];
+    }
+  }
+  run_rounds(200);
+  EXPECT_EQ(metadata.get_teams().size(), 15);
+  EXPECT_EQ(count_teams_with_skew(3), 0);
+  expect_no_further_changes();
+}
+
+TEST_F(LabelledCluster, DissolvesNoTeamWhoseDataWouldFillTheOthers) {
+  for (uint64_t index = 0; index < 1000; ++index) {
+    rows[make_absolute_key(tenant, encode_big_endian(index))].byte_count = 100 * kMebibyte;
+  }
+  add_nodes(6);
+  run_rounds(200);
+  for (NodeStatus& node : nodes) {
+    node.report.disk_space = {100 * kGibibyte, 45 * kGibibyte};
+    node.report.node.availability_zone =
+        std::to_string(metadata.find_team_of_node(node.report.node.id)->id);
+  }
+  run_rounds(1);
+  expect_no_further_changes();
+  for (NodeStatus& node : nodes) node.report.disk_space = {1000 * kGibibyte, 900 * kGibibyte};
+  run_rounds(200);
+  EXPECT_EQ(count_teams_with_skew(1), 2);
 }
 
 TEST_F(PlannerTest, EvacuatesOneTeamForTheFirstLostMachineAndNoneForLaterOnes) {
