@@ -56,7 +56,7 @@ test-sanitizers: build $(VENV)
 	cmake --build build/thread --parallel $(JOBS) --target fdb_c
 	$(VENV)/bin/pytest tests/bindings -m sanitized_library
 
-test-cluster: build test-packages $(VENV) build/tools/promtool
+test-cluster: build test-packages $(VENV) build/tools/promtool build/tools/seaweedfs/bin/weed
 	$(VENV)/bin/pytest tests/bindings tests/cluster --numprocesses $(CLUSTER_JOBS) --dist loadfile
 
 test-known-issues: build test-packages $(VENV)
@@ -106,6 +106,9 @@ $(VENV): scripts/python-requirements.txt | packages
 
 build/tools/promtool:
 	scripts/extract-promtool.sh $@
+
+build/tools/seaweedfs/bin/weed: | $(VENV)
+	$(VENV)/bin/python scripts/install_seaweedfs.py build/tools/seaweedfs
 
 clean:
 	rm -rf build

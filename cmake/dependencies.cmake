@@ -3,6 +3,7 @@ find_package(fmt REQUIRED)
 find_package(absl REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL 3.0 REQUIRED)
+find_package(CURL 7.88 REQUIRED)
 find_package(GTest REQUIRED)
 find_package(benchmark REQUIRED)
 

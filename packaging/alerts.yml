@@ -119,6 +119,22 @@ groups:
         annotations:
           summary: The tenant in this alert's label uses over 90% of its storage quota.
 
+      - alert: CirrusKVBackupLagging
+        # The role moves with the distributor, which must not restart the timer.
+        expr: max(cirruskv_backup_lag_seconds) > 60
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: New commits are not restorable. `cirruskv backup status` shows the cause.
+
+      - alert: CirrusKVBackupHasNoWindow
+        # A manager that cannot read its store does not know the lag.
+        expr: max(cirruskv_backup_window_open) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The backup has no open window. `cirruskv backup status` shows its snapshot pass.
+
       - alert: CirrusKVCredentialExpiresSoon
         expr: cirruskv_node_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

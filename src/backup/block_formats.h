@@ -47,8 +47,13 @@ struct CatalogTenant {
   TenantId id = 0;
   Bytes name;
   TenantQuota quota;
-  CIRRUS_FIELDS((1, id), (2, name), (3, quota));
+  bool is_read_only = false;
+  CIRRUS_FIELDS((1, id), (2, name), (3, quota), (4, is_read_only));
 };
+
+inline CatalogTenant convert_tenant(const TenantInfo& tenant) {
+  return {tenant.id, tenant.name, tenant.quota, tenant.is_read_only()};
+}
 
 // All tenants at `version`, staging tenants included.
 struct Catalog {

@@ -1,46 +1,124 @@
 #include "backup/data_object.h"
 
 #include <algorithm>
+#include <map>
 
+#include "backup/block_codec.h"
+#include "backup/repository.h"
 #include "base/checksum.h"
 #include "base/serialization.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::backup {
 namespace {
 
 // The square root of the count of tenants that a busy second is expected to have.
 constexpr size_t kBlocksPerPartition = 64;
+// It keeps several requests in flight for a large object.
+constexpr size_t kMaxReadBytes = kMebibyte;
+
+// The content of an object, and the reference to it.
+struct EncodedObject {
+  DataObject object;
+  Bytes content;
+
+  void append_block(BlockCodec& codec, BytesView block, BlockEntry& entry) {
+    const Bytes stored = codec.encode_block(block, content.size());
+    CIRRUS_ASSERT(content.size() + stored.size() <= UINT32_MAX);
+    entry.offset = static_cast<uint32_t>(content.size());
+    entry.size = static_cast<uint32_t>(stored.size());
+    entry.checksum = compute_checksum(stored);
+    entry.content_size = static_cast<uint32_t>(block.size());
+    content += stored;
+  }
+};
+
+// `blocks` have their offsets in `content`.
+void encode_object(BytesView backup_key, BytesView content, std::vector<BlockEntry> blocks,
+                   EncodedObject& encoded) {
+  BlockCodec codec(backup_key, encoded.object.name);
+  std::ranges::stable_sort(blocks, {}, &BlockEntry::tenant);
+  for (BlockEntry& entry : blocks) {
+    encoded.append_block(codec, content.substr(entry.offset, entry.size), entry);
+  }
+  for (std::span<const BlockEntry> remaining = blocks; !remaining.empty();) {
+    const auto part = remaining.first(std::min(remaining.size(), kBlocksPerPartition));
+    encoded.append_block(codec, serialize(IndexPartition{{part.begin(), part.end()}}),
+                         encoded.object.partitions.emplace_back(BlockEntry{part.front().tenant}));
+    remaining = remaining.subspan(part.size());
+  }
+  encoded.object.size = static_cast<uint32_t>(encoded.content.size());
+}
+
+uint64_t get_end_offset(const BlockEntry& entry) { return uint64_t{entry.offset} + entry.size; }
+
+// `run` are the indexes of adjacent blocks of one object.
+Task<Status> read_adjacent_blocks(const Repository& repository,
+                                  std::span<const LocatedBlock> blocks, std::vector<size_t> run,
+                                  std::vector<Bytes>& contents) {
+  ObjectStore& store = repository.get_store();
+  const std::string& name = blocks[run.front()].object->name;
+  const uint64_t offset = blocks[run.front()].entry.offset;
+  const Result<Bytes> stored =
+      co_await store.read_object(name, offset, get_end_offset(blocks[run.back()].entry) - offset);
+  if (!stored.is_ok()) co_return describe_object_error(store, name, stored.get_error());
+  BlockCodec codec(repository.get_backup_key(), name);
+  for (const size_t index : run) {
+    const BlockEntry& entry = blocks[index].entry;
+    Bytes block = stored->substr(std::min(entry.offset - offset, stored->size()), entry.size);
+    Result<Bytes> content =
+        compute_checksum(block) == entry.checksum
+            ? codec.decode_block(std::move(block), entry.offset)
+            : make_error(ErrorCode::data_corrupt,
+                         "the {} bytes at offset {} do not match their checksum", entry.size,
+                         entry.offset);
+    if (!content.is_ok()) co_return describe_object_error(store, name, content.get_error());
+    contents[index] = *std::move(content);
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<LocatedBlock>>> read_partitions(const Repository& repository,
+                                                        std::vector<LocatedBlock> partitions) {
+  const Result<std::vector<Bytes>> contents = co_await read_blocks(repository, partitions);
+  CIRRUS_CO_RETURN_IF_ERROR(contents);
+  std::vector<LocatedBlock> blocks;
+  for (size_t index = 0; index < partitions.size(); ++index) {
+    const Result<IndexPartition> partition = deserialize<IndexPartition>((*contents)[index]);
+    CIRRUS_CO_RETURN_IF_ERROR(partition);
+    for (const BlockEntry& entry : partition->blocks) {
+      blocks.push_back({partitions[index].object, entry});
+    }
+  }
+  co_return blocks;
+}
 
 }  // namespace
 
-BlockEntry DataObjectBuilder::append_content(TenantId tenant, BytesView content,
-                                             Version first_version) {
-  CIRRUS_ASSERT(content_.size() + content.size() <= UINT32_MAX);
-  const BlockEntry entry{tenant, static_cast<uint32_t>(content_.size()),
-                         static_cast<uint32_t>(content.size()), compute_checksum(content),
-                         first_version};
-  content_ += content;
-  return entry;
-}
-
 void DataObjectBuilder::add_block(TenantId tenant, BytesView content, Version first_version) {
-  blocks_.push_back(append_content(tenant, content, first_version));
+  CIRRUS_ASSERT(content_.size() + content.size() <= UINT32_MAX);
+  blocks_.push_back({.tenant = tenant,
+                     .offset = static_cast<uint32_t>(content_.size()),
+                     .size = static_cast<uint32_t>(content.size()),
+                     .first_version = first_version});
+  content_ += content;
 }
 
-Task<Result<DataObject>> DataObjectBuilder::write_object(ObjectStore& store, std::string name) {
-  DataObject object{name};
-  std::ranges::stable_sort(blocks_, {}, &BlockEntry::tenant);
-  for (std::span<const BlockEntry> remaining = blocks_; !remaining.empty();) {
-    const auto blocks = remaining.first(std::min(remaining.size(), kBlocksPerPartition));
-    const IndexPartition partition{{blocks.begin(), blocks.end()}};
-    object.partitions.push_back(append_content(blocks.front().tenant, serialize(partition), 0));
-    remaining = remaining.subspan(blocks.size());
-  }
-  blocks_.clear();
-  object.size = static_cast<uint32_t>(content_.size());
-  const Status status = co_await store.create_object(std::move(name), std::exchange(content_, {}));
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return object;
+Task<Result<DataObject>> DataObjectBuilder::write_object(const Repository& repository,
+                                                         SequenceNumber sequence,
+                                                         std::string_view kind) {
+  Runtime& runtime = repository.get_runtime();
+  const auto encoded = std::make_shared<EncodedObject>();
+  encoded->object.name = draw_data_name(sequence, kind, runtime.get_random());
+  std::function<void()> encode =
+      [encoded, key = repository.get_backup_key(), content = std::exchange(content_, {}),
+       blocks = std::exchange(blocks_, {})] { encode_object(key, content, blocks, *encoded); };
+  co_await runtime.run_in_worker(std::move(encode));
+  const Status status = co_await repository.get_store().create_object(encoded->object.name,
+                                                                      std::move(encoded->content));
+  // The name is random, so an existing object is that of an earlier attempt.
+  if (!status.has_error(ErrorCode::object_exists)) CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return std::move(encoded->object);
 }
 
 Error describe_object_error(const ObjectStore& store, std::string_view name, const Error& cause) {
@@ -54,51 +132,91 @@ Error describe_object_error(const ObjectStore& store, std::string_view name, con
                     cause.message);
 }
 
-Task<Result<Bytes>> read_block(ObjectStore& store, std::string object_name, BlockEntry block) {
-  Result<Bytes> content = co_await store.read_object(object_name, block.offset, block.size);
-  if (content.is_ok() && compute_checksum(*content) != block.checksum) {
-    content =
-        make_error(ErrorCode::data_corrupt, "the {} bytes at offset {} do not match their checksum",
-                   block.size, block.offset);
+Task<Result<std::vector<Bytes>>> read_blocks(const Repository& repository,
+                                             std::span<const LocatedBlock> blocks) {
+  constexpr size_t kConcurrentReadCount = 32;
+  std::map<std::pair<std::string_view, uint32_t>, std::vector<size_t>> indexes_by_position;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    indexes_by_position[{blocks[index].object->name, blocks[index].entry.offset}].push_back(index);
   }
-  if (!content.is_ok()) co_return describe_object_error(store, object_name, content.get_error());
-  co_return content;
+  std::vector<std::vector<size_t>> runs;
+  for (const auto& [position, indexes] : indexes_by_position) {
+    const LocatedBlock& block = blocks[indexes.front()];
+    const bool is_adjacent =
+        !runs.empty() && blocks[runs.back().back()].object == block.object &&
+        get_end_offset(blocks[runs.back().back()].entry) == block.entry.offset &&
+        block.entry.offset - blocks[runs.back().front()].entry.offset < kMaxReadBytes;
+    if (!is_adjacent) runs.emplace_back();
+    std::ranges::copy(indexes, std::back_inserter(runs.back()));
+  }
+
+  std::vector<Bytes> contents(blocks.size());
+  std::vector<std::optional<Status>> statuses(runs.size());
+  TaskGroup reads(repository.get_runtime().get_scheduler());
+  for (size_t index = 0; index < runs.size(); ++index) {
+    co_await reads.wait_until_at_most(kConcurrentReadCount - 1);
+    // A dead store must not cost one timeout for each group of reads.
+    if (index >= kConcurrentReadCount) {
+      CIRRUS_CO_RETURN_IF_ERROR(statuses[index - kConcurrentReadCount].value_or(Status()));
+    }
+    reads.spawn(
+        store_result(read_adjacent_blocks(repository, blocks, std::move(runs[index]), contents),
+                     statuses[index]));
+  }
+  co_await reads.join();
+  for (const auto& status : statuses) CIRRUS_CO_RETURN_IF_ERROR(status.value_or(Status()));
+  co_return contents;
 }
 
-Task<Result<IndexPartition>> read_partition(ObjectStore& store, std::string object_name,
-                                            BlockEntry partition) {
-  const Result<Bytes> content = co_await read_block(store, std::move(object_name), partition);
-  CIRRUS_CO_RETURN_IF_ERROR(content);
-  co_return deserialize<IndexPartition>(*content);
+std::span<const LocatedBlock> take_blocks(std::span<const LocatedBlock>& blocks, size_t max_bytes) {
+  size_t count = 0;
+  for (size_t byte_count = 0; count < blocks.size() && byte_count < max_bytes; ++count) {
+    byte_count += blocks[count].entry.content_size;
+  }
+  return std::exchange(blocks, blocks.subspan(count)).first(count);
 }
 
-Task<Result<std::vector<BlockEntry>>> find_blocks(ObjectStore& store, const DataObject& object,
-                                                  std::span<const TenantId> tenants) {
-  std::vector<BlockEntry> blocks;
-  const std::vector<BlockEntry>& partitions = object.partitions;
-  for (size_t index = 0; index < partitions.size(); ++index) {
-    const auto tenant = std::ranges::lower_bound(tenants, partitions[index].tenant);
-    if (tenant == tenants.end()) break;
-    if (index + 1 < partitions.size() && partitions[index + 1].tenant < *tenant) continue;
-    const Result<IndexPartition> partition =
-        co_await read_partition(store, object.name, partitions[index]);
-    CIRRUS_CO_RETURN_IF_ERROR(partition);
-    for (const BlockEntry& block : partition->blocks) {
-      if (std::ranges::binary_search(tenants, block.tenant)) blocks.push_back(block);
+Task<Result<std::vector<LocatedBlock>>> list_blocks(const Repository& repository,
+                                                    const DataObject& object) {
+  std::vector<LocatedBlock> partitions;
+  partitions.reserve(object.partitions.size());
+  for (const BlockEntry& entry : object.partitions) partitions.push_back({&object, entry});
+  return read_partitions(repository, std::move(partitions));
+}
+
+Task<Result<std::vector<LocatedBlock>>> find_blocks(const Repository& repository,
+                                                    std::vector<const DataObject*> objects,
+                                                    std::span<const TenantId> tenants) {
+  std::vector<LocatedBlock> needed_partitions;
+  for (const DataObject* object : objects) {
+    const std::vector<BlockEntry>& partitions = object->partitions;
+    for (size_t index = 0; index < partitions.size(); ++index) {
+      const auto tenant = std::ranges::lower_bound(tenants, partitions[index].tenant);
+      if (tenant == tenants.end()) break;
+      if (index + 1 < partitions.size() && partitions[index + 1].tenant < *tenant) continue;
+      needed_partitions.push_back({object, partitions[index]});
     }
   }
+  auto blocks = co_await read_partitions(repository, std::move(needed_partitions));
+  CIRRUS_CO_RETURN_IF_ERROR(blocks);
+  std::erase_if(*blocks, [tenants](const LocatedBlock& block) {
+    return !std::ranges::binary_search(tenants, block.entry.tenant);
+  });
   co_return blocks;
 }
 
-Task<Result<Bytes>> read_description(ObjectStore& store, const DataObject& object) {
-  const Result<std::vector<BlockEntry>> blocks =
-      co_await find_blocks(store, object, std::span(&kNoTenant, 1));
+Task<Result<Bytes>> read_description(const Repository& repository, const DataObject& object) {
+  std::vector<const DataObject*> objects{&object};
+  const auto blocks =
+      co_await find_blocks(repository, std::move(objects), std::span(&kNoTenant, 1));
   CIRRUS_CO_RETURN_IF_ERROR(blocks);
   if (blocks->size() != 1) {
-    co_return describe_object_error(store, object.name,
+    co_return describe_object_error(repository.get_store(), object.name,
                                     {ErrorCode::data_corrupt, "it lacks its description"});
   }
-  co_return co_await read_block(store, object.name, blocks->front());
+  Result<std::vector<Bytes>> contents = co_await read_blocks(repository, *blocks);
+  CIRRUS_CO_RETURN_IF_ERROR(contents);
+  co_return std::move(contents->front());
 }
 
 }  // namespace cirrus::backup

@@ -15,6 +15,10 @@
 
 namespace cirrus::backup {
 
+class Repository;
+
+using SequenceNumber = uint64_t;
+
 // The owner of a block that describes its object. It is the id of an outcome bucket.
 inline constexpr TenantId kNoTenant = 0;
 
@@ -22,9 +26,11 @@ struct BlockEntry {
   TenantId tenant = 0;  // Of a partition: its first tenant.
   uint32_t offset = 0;
   uint32_t size = 0;
-  uint64_t checksum = 0;
+  uint64_t checksum = 0;      // Of the stored bytes.
   Version first_version = 0;  // Of a block of mutations.
-  CIRRUS_FIELDS((1, tenant), (2, offset), (3, size), (4, checksum), (5, first_version));
+  uint32_t content_size = 0;  // Before compression.
+  CIRRUS_FIELDS((1, tenant), (2, offset), (3, size), (4, checksum), (5, first_version),
+                (6, content_size));
 };
 
 struct IndexPartition {
@@ -46,27 +52,39 @@ class DataObjectBuilder {
   bool is_empty() const { return blocks_.empty(); }
   size_t get_byte_size() const { return content_.size(); }
 
-  // Writes the object, and leaves the builder empty.
-  Task<Result<DataObject>> write_object(ObjectStore& store, std::string name);
+  // Writes the object for manifest `sequence` or a later one, and leaves the builder empty. The
+  // compression and the encryption run outside the event loop.
+  Task<Result<DataObject>> write_object(const Repository& repository, SequenceNumber sequence,
+                                        std::string_view kind);
 
  private:
-  BlockEntry append_content(TenantId tenant, BytesView content, Version first_version);
-
   Bytes content_;
-  std::vector<BlockEntry> blocks_;
+  std::vector<BlockEntry> blocks_;  // With their offsets in `content_`.
 };
 
-// Both fail with data_corrupt or file_not_found, and then name the object.
-Task<Result<Bytes>> read_block(ObjectStore& store, std::string object_name, BlockEntry block);
-Task<Result<IndexPartition>> read_partition(ObjectStore& store, std::string object_name,
-                                            BlockEntry partition);
+struct LocatedBlock {
+  const DataObject* object = nullptr;
+  BlockEntry entry;
+};
 
-// Returns the blocks of `tenants`, which must be sorted.
-Task<Result<std::vector<BlockEntry>>> find_blocks(ObjectStore& store, const DataObject& object,
-                                                  std::span<const TenantId> tenants);
+// Returns the contents of `blocks` in their order, with one request for adjacent ones. This and the
+// next functions fail with data_corrupt or file_not_found, and then name the object.
+Task<Result<std::vector<Bytes>>> read_blocks(const Repository& repository,
+                                             std::span<const LocatedBlock> blocks);
+
+Task<Result<std::vector<LocatedBlock>>> list_blocks(const Repository& repository,
+                                                    const DataObject& object);
+
+// Returns the blocks of `tenants`, which must be sorted, in the order of the objects' indexes.
+Task<Result<std::vector<LocatedBlock>>> find_blocks(const Repository& repository,
+                                                    std::vector<const DataObject*> objects,
+                                                    std::span<const TenantId> tenants);
 
 // Reads the only block of kNoTenant.
-Task<Result<Bytes>> read_description(ObjectStore& store, const DataObject& object);
+Task<Result<Bytes>> read_description(const Repository& repository, const DataObject& object);
+
+// Removes the first blocks from `blocks` until their contents reach `max_bytes`, and returns them.
+std::span<const LocatedBlock> take_blocks(std::span<const LocatedBlock>& blocks, size_t max_bytes);
 
 // Adds the name of the object to `cause`, if that says that it is missing or damaged.
 Error describe_object_error(const ObjectStore& store, std::string_view name, const Error& cause);

@@ -16,8 +16,6 @@
 
 namespace cirrus::backup {
 
-using SequenceNumber = uint64_t;
-
 // No page of manifest N is older than the end version of manifest N - kMaxPageDelay.
 inline constexpr SequenceNumber kMaxPageDelay = 64;
 

@@ -6,12 +6,9 @@
 namespace cirrus::backup {
 namespace {
 
-constexpr size_t kConcurrentBlockCount = 16;
-
-struct LocatedBlock {
-  const DataObject* object = nullptr;
-  BlockEntry entry;
-};
+// The mutations of this many manifests are read together, which hides the latency of the store.
+constexpr size_t kManifestGroupSize = 32;
+constexpr size_t kReadBytes = 8 * kMebibyte;
 
 template <typename List>
 Result<List> decode_block(BytesView content) {
@@ -22,14 +19,14 @@ Result<List> decode_block(BytesView content) {
 
 class Replay {
  public:
-  Replay(ObjectStore& store, const RestorePlan& plan, std::span<const TenantId> sorted_tenants,
-         ReplayTarget& target)
-      : store_(store), plan_(plan), tenants_(sorted_tenants), target_(target) {}
+  Replay(const Repository& repository, const RestorePlan& plan,
+         std::span<const TenantId> sorted_tenants, ReplayTarget& target)
+      : repository_(repository), plan_(plan), tenants_(sorted_tenants), target_(target) {}
 
   Task<Status> apply_pages(const PageObject& pages) {
     CIRRUS_ASSERT(pages.newest_version <= plan_.version);
     if (!has_tenant_keys(pages.range)) co_return Status();
-    const Result<Bytes> description = co_await read_description(store_, pages.object);
+    const Result<Bytes> description = co_await read_description(repository_, pages.object);
     CIRRUS_CO_RETURN_IF_ERROR(description);
     const Result<PageTable> table = deserialize<PageTable>(*description);
     CIRRUS_CO_RETURN_IF_ERROR(table);
@@ -38,22 +35,30 @@ class Replay {
       range = {range.end, page.end_key};
       page_versions_.add_page(range, page.version);
     }
-    std::vector<LocatedBlock> blocks;
-    const Status status = co_await locate_blocks(pages.object, blocks);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    co_return co_await apply_blocks(blocks, &Replay::apply_row_block);
+    std::vector<const DataObject*> objects{&pages.object};
+    const auto blocks = co_await find_blocks(repository_, std::move(objects), tenants_);
+    CIRRUS_CO_RETURN_IF_ERROR(blocks);
+    co_return co_await apply_blocks(*blocks, &Replay::apply_row_block);
   }
 
-  Task<Status> apply_mutations(const Manifest& manifest) {
-    std::vector<LocatedBlock> blocks;
-    for (const DataObject& object : manifest.mutation_objects) {
-      const Status status = co_await locate_blocks(object, blocks);
-      CIRRUS_CO_RETURN_IF_ERROR(status);
+  // Applies and removes the first `count` manifests.
+  Task<Status> apply_mutations(std::deque<Manifest>& manifests, size_t count) {
+    std::vector<const DataObject*> objects;
+    for (size_t index = 0; index < count; ++index) {
+      for (const DataObject& object : manifests[index].mutation_objects) objects.push_back(&object);
     }
-    std::ranges::stable_sort(blocks, {},
-                             [](const LocatedBlock& block) { return block.entry.first_version; });
-    const Status status = co_await apply_blocks(blocks, &Replay::apply_mutation_block);
-    page_versions_.merge_pages(manifest.end_version);
+    auto blocks = co_await find_blocks(repository_, std::move(objects), tenants_);
+    CIRRUS_CO_RETURN_IF_ERROR(blocks);
+    std::erase_if(*blocks, [this](const LocatedBlock& block) {
+      return block.entry.first_version > plan_.version;
+    });
+    // An object has its blocks in the order of their tenants, so most reads are adjacent.
+    std::ranges::stable_sort(*blocks, {}, [](const LocatedBlock& block) {
+      return std::pair(block.entry.tenant, block.entry.first_version);
+    });
+    const Status status = co_await apply_blocks(*blocks, &Replay::apply_mutation_block);
+    page_versions_.merge_pages(manifests[count - 1].end_version);
+    for (; count > 0; --count) manifests.pop_front();
     co_return status;
   }
 
@@ -65,28 +70,15 @@ class Replay {
     return tenant != tenants_.end() && make_absolute_key(*tenant, {}) < range.end;
   }
 
-  Task<Status> locate_blocks(const DataObject& object, std::vector<LocatedBlock>& blocks) {
-    const Result<std::vector<BlockEntry>> entries = co_await find_blocks(store_, object, tenants_);
-    CIRRUS_CO_RETURN_IF_ERROR(entries);
-    for (const BlockEntry& entry : *entries) {
-      if (entry.first_version <= plan_.version) blocks.push_back({&object, entry});
-    }
-    co_return Status();
-  }
-
-  Task<Status> apply_blocks(std::span<const LocatedBlock> blocks, BlockHandler apply_block) {
-    while (!blocks.empty()) {
-      std::vector<Task<Result<Bytes>>> reads;
-      for (const auto& [object, entry] :
-           blocks.first(std::min(blocks.size(), kConcurrentBlockCount))) {
-        reads.push_back(read_block(store_, object->name, entry));
-      }
-      const std::vector<Result<Bytes>> contents = co_await run_all(std::move(reads));
-      for (const Result<Bytes>& content : contents) {
-        CIRRUS_CO_RETURN_IF_ERROR(content);
-        const Status status = co_await (this->*apply_block)(blocks.front().entry.tenant, *content);
+  Task<Status> apply_blocks(std::span<const LocatedBlock> remaining, BlockHandler apply_block) {
+    while (!remaining.empty()) {
+      const std::span<const LocatedBlock> blocks = take_blocks(remaining, kReadBytes);
+      const Result<std::vector<Bytes>> contents = co_await read_blocks(repository_, blocks);
+      CIRRUS_CO_RETURN_IF_ERROR(contents);
+      for (size_t index = 0; index < blocks.size(); ++index) {
+        const Status status =
+            co_await (this->*apply_block)(blocks[index].entry.tenant, (*contents)[index]);
         CIRRUS_CO_RETURN_IF_ERROR(status);
-        blocks = blocks.subspan(1);
       }
     }
     co_return Status();
@@ -109,7 +101,7 @@ class Replay {
     co_return co_await target_.write_mutations(tenant, std::move(mutations));
   }
 
-  ObjectStore& store_;
+  const Repository& repository_;
   const RestorePlan& plan_;
   std::span<const TenantId> tenants_;
   ReplayTarget& target_;
@@ -121,15 +113,15 @@ class Replay {
 Task<Status> replay_tenants(const Repository& repository, RestorePlan plan,
                             std::vector<TenantId> tenants, ReplayTarget& target) {
   std::ranges::sort(tenants);
-  Replay replay(repository.get_store(), plan, tenants, target);
+  Replay replay(repository, plan, tenants, target);
   ManifestScanner scanner(repository, plan.pass.first_sequence, plan.last_sequence);
   // The mutations trail the pages by kMaxPageDelay manifests, so each page precedes all newer ones.
   std::deque<Manifest> trailing_manifests;
   while (scanner.has_next() || !trailing_manifests.empty()) {
-    if (!scanner.has_next() || trailing_manifests.size() > kMaxPageDelay) {
-      const Status status = co_await replay.apply_mutations(trailing_manifests.front());
+    if (!scanner.has_next() || trailing_manifests.size() >= kMaxPageDelay + kManifestGroupSize) {
+      const Status status = co_await replay.apply_mutations(
+          trailing_manifests, std::min(trailing_manifests.size(), kManifestGroupSize));
       CIRRUS_CO_RETURN_IF_ERROR(status);
-      trailing_manifests.pop_front();
       continue;
     }
     Result<Manifest> manifest = co_await scanner.read_next();

@@ -1,5 +1,7 @@
 #include "backup/repository.h"
 
+#include "backup/block_codec.h"
+#include "backup/encryption_key.h"
 #include "base/checksum.h"
 
 namespace cirrus::backup {
@@ -8,6 +10,12 @@ namespace {
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kManifestPrefix = "manifests/";
 constexpr size_t kMaxRecordBytes = 256 * kMebibyte;
+constexpr size_t kSaltBytes = 2 * sizeof(uint64_t);
+
+constexpr Duration kNodeRetryTimeout = 3s;
+// A command reports a wrong address soon. Once the store has answered, it outlasts an outage.
+constexpr Duration kOpeningRetryTimeout = 10s;
+constexpr Duration kCommandRetryTimeout = 120s;
 
 std::string format_sequence(SequenceNumber sequence) {
   return fmt::format("{:013x}/{:03x}", sequence >> 12, sequence & 0xfff);
@@ -29,8 +37,7 @@ Bytes encode_record(BytesView payload) {
   return content.append(payload);
 }
 
-template <typename Record>
-Result<Record> decode_record(const Result<Bytes>& content) {
+Result<Bytes> decode_record(const Result<Bytes>& content) {
   CIRRUS_RETURN_IF_ERROR(content);
   Reader reader(*content);
   const auto checksum = reader.read_fixed<uint64_t>();
@@ -44,15 +51,38 @@ Result<Record> decode_record(const Result<Bytes>& content) {
                       "{}; run a newer cirruskv",
                       format_version, kBackupFormatVersion);
   }
-  return deserialize<Record>(reader.get_remaining());
+  return Bytes(reader.get_remaining());
 }
 
-template <typename Record>
-Task<Result<Record>> read_record(ObjectStore& store, std::string name) {
-  const Result<Bytes> content = co_await store.read_object(name, 0, kMaxRecordBytes);
-  Result<Record> record = decode_record<Record>(content);
-  if (!record.is_ok()) co_return describe_object_error(store, name, record.get_error());
-  co_return record;
+Result<StoreIdentity> decode_identity(const Result<Bytes>& content) {
+  const Result<Bytes> payload = decode_record(content);
+  CIRRUS_RETURN_IF_ERROR(payload);
+  return deserialize<StoreIdentity>(*payload);
+}
+
+// The payload is a random salt and one block. Several writers may encode a manifest of one name.
+Result<Manifest> decode_manifest(const Result<Bytes>& content, BytesView backup_key,
+                                 BytesView name) {
+  const Result<Bytes> payload = decode_record(content);
+  CIRRUS_RETURN_IF_ERROR(payload);
+  const Bytes salt = payload->substr(0, kSaltBytes);
+  const Result<Bytes> block =
+      BlockCodec(backup_key, concatenate(name, salt)).decode_block(payload->substr(salt.size()), 0);
+  CIRRUS_RETURN_IF_ERROR(block);
+  return deserialize<Manifest>(*block);
+}
+
+Status check_owner(const StoreOwner& actual, const StoreOwner& expected, std::string_view url) {
+  const char* content = actual.exported_tenant == kNoTenant ? "the backup" : "the export";
+  if (actual.instance_id != expected.instance_id) {
+    return make_error(ErrorCode::wrong_cluster,
+                      "{} holds {} of another cluster; choose another URL", url, content);
+  }
+  if (actual.exported_tenant == expected.exported_tenant) return {};
+  return make_error(
+      ErrorCode::invalid_argument, "{} holds {} of {}; choose another URL", url, content,
+      actual.exported_tenant == kNoTenant ? "this cluster"
+                                          : fmt::format("tenant {:016x}", actual.exported_tenant));
 }
 
 }  // namespace
@@ -78,63 +108,119 @@ bool is_data_name(std::string_view name) {
       });
 }
 
-Task<Result<Repository>> Repository::open_existing(Runtime& runtime, std::string url) {
-  const Result<std::shared_ptr<ObjectStore>> store = runtime.open_object_store(url);
-  CIRRUS_CO_RETURN_IF_ERROR(store);
-  const auto identity = co_await read_record<StoreIdentity>(**store, kIdentityName);
+Result<Repository> Repository::open_store(Runtime& runtime, const ObjectStoreLocation& location,
+                                          Duration retry_timeout) {
+  const Result<std::shared_ptr<ObjectStore>> store = runtime.open_object_store(location);
+  CIRRUS_RETURN_IF_ERROR(store);
+  Repository repository;
+  repository.runtime_ = &runtime;
+  repository.store_ = std::make_shared<RetryingStore>(runtime, *store, retry_timeout);
+  repository.destination_.location = {(*store)->get_url(), location.s3};
+  return repository;
+}
+
+Task<Status> Repository::read_identity() {
+  const Result<Bytes> content = co_await store_->read_object(kIdentityName, 0, kMaxRecordBytes);
+  const Result<StoreIdentity> identity = decode_identity(content);
   if (identity.has_error(ErrorCode::file_not_found)) {
     co_return make_error(ErrorCode::backup_not_found,
                          "{} holds no backup, because its object '{}' is missing; check the URL, "
-                         "and that the directory is mounted",
-                         url, kIdentityName);
+                         "and that a directory is mounted",
+                         store_->get_url(), kIdentityName);
   }
-  CIRRUS_CO_RETURN_IF_ERROR(identity);
-  co_return Repository(*store, *identity);
+  if (!identity.is_ok())
+    co_return describe_object_error(*store_, kIdentityName, identity.get_error());
+  identity_ = *identity;
+  destination_.store_id = identity_.store_id;
+  co_return Status();
+}
+
+Task<Status> Repository::create_identity() const {
+  return store_->create_object(kIdentityName, encode_record(serialize(identity_)));
+}
+
+Status Repository::adopt_user_key(BytesView user_key) {
+  destination_.backup_key = derive_backup_key(user_key, identity_.store_id);
+  if (derive_key_check(destination_.backup_key) == identity_.key_check) return {};
+  const char* cause = "is encrypted with another key than that of --key-file";
+  if (user_key.empty()) cause = "is encrypted; pass its key with --key-file";
+  if (identity_.key_check.empty()) cause = "is not encrypted, but --key-file is given";
+  return make_error(ErrorCode::wrong_key, "{} {}", store_->get_url(), cause);
+}
+
+Task<Result<Repository>> Repository::open_existing(Runtime& runtime, StoreAccess access) {
+  Result<Repository> repository = open_store(runtime, access.location, kOpeningRetryTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  const Status status = co_await repository->read_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  CIRRUS_CO_RETURN_IF_ERROR(repository->adopt_user_key(access.user_key));
+  repository->store_->set_retry_timeout(kCommandRetryTimeout);
+  co_return repository;
 }
 
 Task<Result<Repository>> Repository::open_destination(Runtime& runtime,
                                                       BackupDestination destination) {
-  Result<Repository> repository = co_await open_existing(runtime, destination.url);
-  if (repository.is_ok() && repository->identity_.store_id != destination.store_id) {
+  Result<Repository> repository = open_store(runtime, destination.location, kNodeRetryTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  const Status status = co_await repository->read_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const StoreIdentity& identity = repository->identity_;
+  if (identity.store_id != destination.store_id ||
+      identity.key_check != derive_key_check(destination.backup_key)) {
     co_return make_error(ErrorCode::backup_not_found,
-                         "{} holds backup {:016x} instead of backup {:016x}", destination.url,
-                         repository->identity_.store_id, destination.store_id);
+                         "{} holds backup {:016x} instead of backup {:016x}",
+                         destination.location.url, identity.store_id, destination.store_id);
   }
+  repository->destination_ = std::move(destination);
   co_return repository;
 }
 
-Task<Result<Repository>> Repository::open_or_create(Runtime& runtime, std::string url,
-                                                    uint64_t instance_id) {
-  const Result<std::shared_ptr<ObjectStore>> store = runtime.open_object_store(url);
-  CIRRUS_CO_RETURN_IF_ERROR(store);
+Task<Result<Repository>> Repository::open_or_create(Runtime& runtime, StoreAccess access,
+                                                    StoreOwner owner) {
+  Result<Repository> repository = open_store(runtime, access.location, kOpeningRetryTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
   // A new identity would hide that the manifests have lost theirs.
-  const auto manifest_names = co_await (*store)->list_objects(kManifestPrefix, 1);
+  const auto manifest_names = co_await repository->store_->list_objects(kManifestPrefix, 1);
   CIRRUS_CO_RETURN_IF_ERROR(manifest_names);
+  repository->store_->set_retry_timeout(kCommandRetryTimeout);
   if (manifest_names->empty()) {
-    const StoreIdentity identity{runtime.get_random().draw_bits(), instance_id};
-    const Status status =
-        co_await (*store)->create_object(kIdentityName, encode_record(serialize(identity)));
+    const uint64_t store_id = runtime.get_random().draw_bits();
+    repository->identity_ = {store_id, owner,
+                             derive_key_check(derive_backup_key(access.user_key, store_id))};
+    const Status status = co_await repository->create_identity();
     if (!status.has_error(ErrorCode::object_exists)) CIRRUS_CO_RETURN_IF_ERROR(status);
   }
-  Result<Repository> repository = co_await open_existing(runtime, url);
-  if (repository.is_ok() && repository->identity_.instance_id != instance_id) {
-    co_return make_error(ErrorCode::wrong_cluster,
-                         "{} holds the backup of another cluster; choose another directory", url);
-  }
-  co_return repository;
+  repository = co_await open_existing(runtime, access);
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  CIRRUS_CO_RETURN_IF_ERROR(check_owner(repository->identity_.owner, owner, access.location.url));
+
+  // Only the failure of a second creation fences a replaced manager.
+  const Status second_creation = co_await repository->create_identity();
+  if (second_creation.has_error(ErrorCode::object_exists)) co_return repository;
+  CIRRUS_CO_RETURN_IF_ERROR(second_creation);
+  co_return make_error(
+      ErrorCode::unsupported_operation,
+      "{} overwrites objects despite `If-None-Match: *`; use a server with conditional writes",
+      access.location.url);
 }
 
 Task<Status> Repository::write_manifest(Manifest manifest) const {
   CIRRUS_ASSERT(manifest.begin_version <= manifest.end_version && !manifest.time_samples.empty());
   manifest.store_id = identity_.store_id;
-  return store_->create_object(make_manifest_name(manifest.sequence),
-                               encode_record(serialize(manifest)));
+  std::string name = make_manifest_name(manifest.sequence);
+  Bytes payload;
+  while (payload.size() < kSaltBytes)
+    append_big_endian(payload, runtime_->get_random().draw_bits());
+  BlockCodec codec(get_backup_key(), name + payload);
+  payload += codec.encode_block(serialize(manifest), 0);
+  return store_->create_object(std::move(name), encode_record(payload));
 }
 
 Task<Result<Manifest>> Repository::read_manifest(SequenceNumber sequence) const {
   const std::string name = make_manifest_name(sequence);
-  Result<Manifest> manifest = co_await read_record<Manifest>(*store_, name);
-  CIRRUS_CO_RETURN_IF_ERROR(manifest);
+  const Result<Bytes> content = co_await store_->read_object(name, 0, kMaxRecordBytes);
+  Result<Manifest> manifest = decode_manifest(content, get_backup_key(), name);
+  if (!manifest.is_ok()) co_return describe_object_error(*store_, name, manifest.get_error());
   if (manifest->sequence != sequence || manifest->store_id != identity_.store_id ||
       manifest->time_samples.empty()) {
     co_return describe_object_error(

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "backup/manifest.h"
+#include "backup/retrying_store.h"
 #include "runtime/runtime.h"
 
 namespace cirrus::backup {
@@ -19,10 +20,24 @@ namespace cirrus::backup {
 inline constexpr uint32_t kBackupFormatVersion = 1;
 inline constexpr std::string_view kDataPrefix = "data/";
 
+// Who may write to a store.
+struct StoreOwner {
+  uint64_t instance_id = 0;              // Of the cluster.
+  TenantId exported_tenant = kNoTenant;  // Set if the store holds exports instead of a backup.
+  CIRRUS_FIELDS((1, instance_id), (2, exported_tenant));
+};
+
 struct StoreIdentity {
-  uint64_t store_id = 0;     // Random.
-  uint64_t instance_id = 0;  // Of the only cluster that may write here.
-  CIRRUS_FIELDS((1, store_id), (2, instance_id));
+  uint64_t store_id = 0;  // Random.
+  StoreOwner owner;
+  Bytes key_check;  // Empty unless the other objects are encrypted.
+  CIRRUS_FIELDS((1, store_id), (2, owner), (3, key_check));
+};
+
+// What a command needs to use a store.
+struct StoreAccess {
+  ObjectStoreLocation location;
+  Bytes user_key;  // Empty without encryption.
 };
 
 std::string make_manifest_name(SequenceNumber sequence);
@@ -37,21 +52,25 @@ bool is_data_name(std::string_view name);
 // or unsupported_format, and names the object. A copy shares the store.
 class Repository {
  public:
-  // Fails with backup_not_found unless the store has an identity.
-  static Task<Result<Repository>> open_existing(Runtime& runtime, std::string url);
+  // Fails with backup_not_found unless the store has an identity, and with wrong_key.
+  static Task<Result<Repository>> open_existing(Runtime& runtime, StoreAccess access);
 
-  // The same, unless it has the identity that `destination` names.
+  // For a node, which reports an outage of the store soon, and repeats its work itself. Fails with
+  // backup_not_found unless the store has the identity that `destination` names.
   static Task<Result<Repository>> open_destination(Runtime& runtime, BackupDestination destination);
 
-  // Writes an identity unless the store has one. Fails with wrong_cluster for another cluster's.
-  static Task<Result<Repository>> open_or_create(Runtime& runtime, std::string url,
-                                                 uint64_t instance_id);
+  // Writes an identity unless the store has one. Fails with wrong_cluster or invalid_argument for
+  // that of another owner, and with unsupported_operation if the store overwrites objects.
+  static Task<Result<Repository>> open_or_create(Runtime& runtime, StoreAccess access,
+                                                 StoreOwner owner);
 
+  Runtime& get_runtime() const { return *runtime_; }
   ObjectStore& get_store() const { return *store_; }
   const StoreIdentity& get_identity() const { return identity_; }
-  BackupDestination get_destination() const { return {store_->get_url(), identity_.store_id}; }
+  const BackupDestination& get_destination() const { return destination_; }
+  const Bytes& get_backup_key() const { return destination_.backup_key; }
 
-  // Fails with object_exists if another writer was first.
+  // Fails with object_exists if another writer, or an earlier attempt, was first.
   Task<Status> write_manifest(Manifest manifest) const;
   Task<Result<Manifest>> read_manifest(SequenceNumber sequence) const;
   Task<Result<std::optional<Manifest>>> read_newest_manifest() const;
@@ -62,10 +81,19 @@ class Repository {
                                        std::function<bool(const Manifest&)> is_reached) const;
 
  private:
-  Repository(std::shared_ptr<ObjectStore> store, StoreIdentity identity)
-      : store_(std::move(store)), identity_(identity) {}
+  Repository() = default;
 
-  std::shared_ptr<ObjectStore> store_;
+  // It does not read the identity.
+  static Result<Repository> open_store(Runtime& runtime, const ObjectStoreLocation& location,
+                                       Duration retry_timeout);
+
+  Task<Status> read_identity();
+  Task<Status> create_identity() const;
+  Status adopt_user_key(BytesView user_key);
+
+  Runtime* runtime_ = nullptr;
+  std::shared_ptr<RetryingStore> store_;
+  BackupDestination destination_;
   StoreIdentity identity_;
 };
 

@@ -20,8 +20,8 @@ Result<Window> find_window(std::span<const Window> windows, const RestorePoint& 
   constexpr size_t kMaxListedWindowCount = 10;
   if (windows.empty()) {
     return make_error(ErrorCode::not_restorable,
-                      "the backup has not completed its first snapshot pass; check `cirruskv "
-                      "backup status`");
+                      "the first snapshot pass is not complete; check `cirruskv backup status`, or "
+                      "repeat the export");
   }
   for (const Window& window : windows | std::views::reverse) {
     if (contains_point(window.get_bounds(), point)) return window;
@@ -92,7 +92,7 @@ Task<Result<TenantCatalog>> read_catalog(const Repository& repository, RestorePl
   const Result<Manifest> first = co_await scanner.read_next();
   CIRRUS_CO_RETURN_IF_ERROR(first);
   const DataObject object = first->catalog.value_or(DataObject{});
-  const Result<Bytes> content = co_await read_description(repository.get_store(), object);
+  const Result<Bytes> content = co_await read_description(repository, object);
   CIRRUS_CO_RETURN_IF_ERROR(content);
   const Result<Catalog> stored = deserialize<Catalog>(*content);
   CIRRUS_CO_RETURN_IF_ERROR(stored);

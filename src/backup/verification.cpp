@@ -5,16 +5,13 @@
 namespace cirrus::backup {
 namespace {
 
-Task<Status> verify_object(ObjectStore& store, const DataObject& object) {
-  for (const BlockEntry& entry : object.partitions) {
-    const Result<IndexPartition> partition = co_await read_partition(store, object.name, entry);
-    CIRRUS_CO_RETURN_IF_ERROR(partition);
-    std::vector<Task<Result<Bytes>>> reads;
-    for (const BlockEntry& block : partition->blocks) {
-      reads.push_back(read_block(store, object.name, block));
-    }
-    const std::vector<Result<Bytes>> contents = co_await run_all(std::move(reads));
-    for (const Result<Bytes>& content : contents) CIRRUS_CO_RETURN_IF_ERROR(content);
+Task<Status> verify_object(const Repository& repository, const DataObject& object) {
+  constexpr size_t kReadBytes = 16 * kMebibyte;
+  const Result<std::vector<LocatedBlock>> blocks = co_await list_blocks(repository, object);
+  CIRRUS_CO_RETURN_IF_ERROR(blocks);
+  for (std::span<const LocatedBlock> remaining = *blocks; !remaining.empty();) {
+    const auto contents = co_await read_blocks(repository, take_blocks(remaining, kReadBytes));
+    CIRRUS_CO_RETURN_IF_ERROR(contents);
   }
   co_return Status();
 }
@@ -71,7 +68,7 @@ class Verification {
       if (manifest.is_ok()) {
         results.push_back(chain.check_manifest(*manifest));
         for (const DataObject* object : list_objects(*manifest)) {
-          results.push_back(co_await verify_object(repository_.get_store(), *object));
+          results.push_back(co_await verify_object(repository_, *object));
           ++report_.object_count;
           report_.byte_count += object->size;
         }

@@ -42,6 +42,7 @@ CIRRUS_ERROR(tenant_not_found, 2131, permanent, "The tenant does not exist")
 CIRRUS_ERROR(tenant_already_exists, 2132, permanent, "A tenant with this name exists")
 CIRRUS_ERROR(tenant_not_empty, 2133, permanent, "The tenant still has keys")
 CIRRUS_ERROR(invalid_tenant_name, 2134, permanent, "The tenant name is invalid")
+CIRRUS_ERROR(tenant_read_only, 10405, permanent, "An administrator has locked the tenant")
 CIRRUS_ERROR(storage_quota_exceeded, 2225, permanent, "The tenant exceeds its storage quota")
 CIRRUS_ERROR(invalid_credential, 2107, permanent, "The TLS credential cannot be loaded")
 CIRRUS_ERROR(commit_outcome_denied, 10300, permanent, "The commit may apply; its lookup was denied")
@@ -86,6 +87,8 @@ CIRRUS_ERROR(check_failed, 10209, permanent, "A checked result differs from the 
 CIRRUS_ERROR(object_exists, 10400, permanent, "An object with this name exists")
 CIRRUS_ERROR(backup_not_found, 10401, permanent, "The URL holds no backup")
 CIRRUS_ERROR(not_restorable, 10402, permanent, "The moment is outside every restorable window")
+CIRRUS_ERROR(wrong_key, 10403, permanent, "The key does not decrypt the backup")
+CIRRUS_ERROR(source_modified, 10404, permanent, "The source of an import has been written")
 
 // The C ABI.
 CIRRUS_ERROR(future_released, 1102, permanent, "The future's memory has been released")

@@ -7,6 +7,8 @@
 #include "cli/database_session.h"
 #include "cli/duration_option.h"
 #include "cli/progress_output.h"
+#include "cli/store_options.h"
+#include "object_stores/threaded_object_store.h"
 #include "restore/backup_client.h"
 #include "runtime/real/real_runtime.h"
 
@@ -22,7 +24,7 @@ constexpr Duration kCatchUpTimeout = 10s;
 
 struct BackupCommandOptions {
   ConnectionOptions connection;
-  std::string url;
+  StoreOptions store;
   int64_t retention_seconds = 0;
   bool is_json = false;
 };
@@ -91,18 +93,20 @@ Task<Status> wait_until_restorable(BackupClient& client, BackupProgress& progres
 }
 
 Task<Status> start_backup(BackupClient client, const BackupCommandOptions& options) {
+  const Result<backup::StoreAccess> store = load_store_access(options.store);
+  CIRRUS_CO_RETURN_IF_ERROR(store);
   const Result<BackupStatus> previous = co_await run_with_command_timeout(client.get_status());
   CIRRUS_CO_RETURN_IF_ERROR(previous);
   std::optional<Duration> retention;
   if (options.retention_seconds != 0) retention = std::chrono::seconds(options.retention_seconds);
-  Status status = co_await run_with_command_timeout(client.start_backup(options.url, retention));
+  Status status = co_await run_with_command_timeout(client.start_backup(*store, retention));
   CIRRUS_CO_RETURN_IF_ERROR(status);
 
   BackupProgress progress;
   status = co_await run_with_progress(wait_until_restorable(client, progress),
                                       [&progress] { return describe_snapshot(progress); });
   if (status.is_ok()) {
-    fmt::print("The backup to {} is running.\n", options.url);
+    fmt::print("The backup to {} is running.\n", options.store.url);
     print_windows(progress.windows);
   } else if (!previous->configuration.has_value()) {
     const Status stopped = co_await run_with_command_timeout(client.stop_backup());
@@ -122,18 +126,21 @@ Task<Status> stop_backup(BackupClient client, const BackupCommandOptions& /*opti
   }
   const Status stopped = co_await run_with_command_timeout(client.stop_backup());
   CIRRUS_CO_RETURN_IF_ERROR(stopped);
-  fmt::print("The backup to {} has stopped.\n", configuration->destination.url);
+  fmt::print("The backup to {} has stopped.\n", configuration->get_url());
   print_windows(status->progress.windows);
   co_return Status();
 }
 
 Json convert_status(const BackupStatus& status) {
-  const auto& [configuration, progress, committed_version, instance_id] = status;
+  const std::optional<BackupConfiguration>& configuration = status.configuration;
+  const BackupProgress& progress = status.progress;
   Json result = convert_windows(progress.windows, progress.lag.value_or(0s));
   result["running"] = configuration.has_value();
-  result["url"] = configuration ? Json(configuration->destination.url) : Json();
+  result["url"] = configuration ? Json(configuration->get_url()) : Json();
+  result["encrypted"] =
+      configuration ? Json(!configuration->destination.backup_key.empty()) : Json();
   result["retention_seconds"] = configuration ? Json(configuration->retention / 1s) : Json();
-  result["committed_version"] = committed_version;
+  result["committed_version"] = status.committed_version;
   result["snapshot_bytes"] = progress.snapshot_bytes ? Json(*progress.snapshot_bytes) : Json();
   result["error"] = progress.error ? Json(progress.error->to_string()) : Json();
   return result;
@@ -146,7 +153,7 @@ Task<Status> print_status(BackupClient client, const BackupCommandOptions& optio
   if (options.is_json) {
     print_json(convert_status(*status));
   } else if (const std::optional<BackupConfiguration>& configuration = status->configuration) {
-    fmt::print("Destination: {}\nRetention: {} s\n", configuration->destination.url,
+    fmt::print("Destination: {}\nRetention: {} s\n", configuration->get_url(),
                configuration->retention / 1s);
     print_windows(progress.windows);
     if (progress.lag.has_value()) fmt::print("Lag: {:.1f} s\n", to_seconds(*progress.lag));
@@ -162,7 +169,9 @@ Task<Status> print_status(BackupClient client, const BackupCommandOptions& optio
 }
 
 Task<Status> verify_backup(Runtime& runtime, const BackupCommandOptions& options) {
-  const auto repository = co_await backup::Repository::open_existing(runtime, options.url);
+  const Result<backup::StoreAccess> store = load_store_access(options.store);
+  CIRRUS_CO_RETURN_IF_ERROR(store);
+  const auto repository = co_await backup::Repository::open_existing(runtime, *store);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
   const UnixTime start_time = runtime.read_wall_clock();
   backup::VerificationReport report;
@@ -194,7 +203,8 @@ Task<Status> verify_backup(Runtime& runtime, const BackupCommandOptions& options
                          report.problem_count, report.object_count);
   }
   if (!windows.empty()) co_return Status();
-  co_return make_error(ErrorCode::not_restorable, "{} has no complete snapshot pass", options.url);
+  co_return make_error(ErrorCode::not_restorable, "{} has no complete snapshot pass",
+                       options.store.url);
 }
 
 }  // namespace
@@ -214,8 +224,7 @@ void add_backup_command(CommandSet& commands) {
   };
 
   CLI::App& start = add("start", "Start the backup, and wait until it is restorable", start_backup);
-  start.add_option("url", options->url, "file:///DIRECTORY, which all stateless nodes share")
-      ->required();
+  add_store_options(start, options->store);
   add_duration_option(start, "--retention", options->retention_seconds,
                       "How long a moment stays restorable, such as 12h; by default 7d");
   add("stop", "Stop the backup, and keep its objects", stop_backup);
@@ -224,9 +233,10 @@ void add_backup_command(CommandSet& commands) {
 
   CLI::App& verify = group.add("verify", "Check every object, without a cluster", [options] {
     RealRuntime runtime;
+    runtime.set_object_store_factory(open_threaded_object_store);
     return runtime.run(verify_backup(runtime, *options));
   });
-  verify.add_option("url", options->url, "file:///DIRECTORY")->required();
+  add_store_options(verify, options->store);
   verify.add_flag("--json", options->is_json, "Print JSON");
 }
 

@@ -4,6 +4,7 @@
 
 #include "cli/literal_arguments.h"
 #include "client/connection/revocation_follower.h"
+#include "object_stores/threaded_object_store.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::cli {
@@ -62,6 +63,7 @@ Status run_with_cluster(const ConnectionOptions& options, const SessionFunction&
   const Result<ConnectionSettings> settings = load_connection_settings(options);
   CIRRUS_RETURN_IF_ERROR(settings);
   RealRuntime runtime;
+  runtime.set_object_store_factory(open_threaded_object_store);
   runtime.set_minimum_severity(Severity::error);
   rpc::Transport transport(runtime, settings->transport);
   runtime.run(client::fetch_initial_revocations(transport, settings->cluster_file.coordinators));

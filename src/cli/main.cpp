@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
@@ -55,6 +57,8 @@ void handle_output_exceptions() {
 
 int main(int argument_count, char** arguments) {
   cirrus::install_fatal_signal_handlers();
+  // The threads of an object store may still use OpenSSL when the process exits.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
   CLI::App application("A multi-tenant, strictly serializable, ordered key-value store.",
                        "cirruskv");
   application.set_version_flag("--version",

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "restore/restore_options.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::cli {
@@ -18,8 +19,9 @@ inline Task<> print_progress_periodically(std::function<std::string()> describe_
 }
 
 // Runs a long operation, and meanwhile prints its progress to stderr.
-inline Task<Status> run_with_progress(Task<Status> operation,
-                                      std::function<std::string()> describe_progress) {
+template <typename Outcome>
+Task<Outcome> run_with_progress(Task<Outcome> operation,
+                                std::function<std::string()> describe_progress) {
   TaskGroup printer(co_await GetScheduler{});
   printer.spawn(print_progress_periodically(std::move(describe_progress)));
   co_return co_await std::move(operation);
@@ -27,6 +29,13 @@ inline Task<Status> run_with_progress(Task<Status> operation,
 
 inline std::string format_megabytes(uint64_t byte_count) {
   return fmt::format("{:.1f} MB", static_cast<double>(byte_count) / 1e6);
+}
+
+inline std::string describe_written_bytes(const RestoreProgress& progress) {
+  std::string text = format_megabytes(progress.written_bytes) + " written";
+  if (progress.skipped_bytes == 0) return text;
+  return fmt::format("{}, {} kept from an earlier command", text,
+                     format_megabytes(progress.skipped_bytes));
 }
 
 }  // namespace cirrus::cli

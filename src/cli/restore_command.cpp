@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/database_session.h"
 #include "cli/progress_output.h"
+#include "cli/store_options.h"
 #include "restore/backup_client.h"
 #include "restore/restore.h"
 
@@ -12,19 +13,20 @@ constexpr Duration kCatchUpTimeout = 5s;
 
 struct RestoreCommandOptions {
   ConnectionOptions connection;
+  StoreOptions store;
   RestoreRequest request;
   std::optional<std::string> time;
 };
 
 // A running backup trails the commits by a second or two, which a recent point may fall into.
 Task<Status> wait_for_recent_point(Database& database, const RestoreRequest& request) {
-  const auto store = database.get_runtime().open_object_store(request.url);
+  const auto store = database.get_runtime().open_object_store(request.store.location);
   CIRRUS_CO_RETURN_IF_ERROR(store);
   BackupClient client(database);
   const Result<BackupStatus> status = co_await client.get_status();
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const std::optional<BackupConfiguration>& configuration = status->configuration;
-  if (!configuration || configuration->destination.url != (*store)->get_url()) co_return Status();
+  if (!configuration || configuration->get_url() != (*store)->get_url()) co_return Status();
   const auto& [version, time] = request.point;
   for (const RestorableWindow& window : status->progress.windows) {
     if ((version && *version <= window.latest_version) || (time && *time <= window.latest_time)) {
@@ -34,32 +36,27 @@ Task<Status> wait_for_recent_point(Database& database, const RestoreRequest& req
   co_return (co_await client.wait_until_current(kCatchUpTimeout)).to_status();
 }
 
-Task<Status> refuse_lower_version(Version version) {
-  co_return make_error(ErrorCode::unsupported_operation,
-                       "the cluster's version is below the restored version {}, so new "
-                       "versionstamped keys would sort before restored ones",
-                       version);
-}
-
 Task<Status> run_restore(Database& database, RestoreRequest request) {
-  request.advance_version = refuse_lower_version;
   Status status = co_await run_with_command_timeout(wait_for_recent_point(database, request));
   CIRRUS_CO_RETURN_IF_ERROR(status);
   RestoreProgress progress;
   status = co_await run_with_progress(restore_tenants(database, request, progress), [&progress] {
-    return fmt::format("Restore: {} written", format_megabytes(progress.written_bytes));
+    return "Restore: " + describe_written_bytes(progress);
   });
   CIRRUS_CO_RETURN_IF_ERROR(status);
   std::string subject = fmt::format("{} tenants", progress.tenant_count);
   if (request.tenant_name) subject = fmt::format("tenant '{}'", escape_bytes(*request.tenant_name));
   if (request.new_name) subject += fmt::format(" as '{}'", escape_bytes(*request.new_name));
-  fmt::print("Restored {} at version {}; {} written.\n", subject, progress.version,
-             format_megabytes(progress.written_bytes));
+  fmt::print("Restored {} at version {}; {}.\n", subject, progress.version,
+             describe_written_bytes(progress));
   co_return Status();
 }
 
 Status run_restore_command(const RestoreCommandOptions& options) {
   RestoreRequest request = options.request;
+  Result<backup::StoreAccess> store = load_store_access(options.store);
+  CIRRUS_RETURN_IF_ERROR(store);
+  request.store = *std::move(store);
   if (options.time.has_value()) {
     const Result<UnixTime> time = backup::parse_time(*options.time);
     CIRRUS_RETURN_IF_ERROR(time);
@@ -75,14 +72,13 @@ Status run_restore_command(const RestoreCommandOptions& options) {
 
 void add_restore_command(CommandSet& commands) {
   const auto options = std::make_shared<RestoreCommandOptions>();
-  CLI::App& command = commands.add("restore", "Restore a tenant from a backup",
+  CLI::App& command = commands.add("restore", "Restore one tenant, or all into an empty cluster",
                                    [options] { return run_restore_command(*options); });
   add_connection_options(command, options->connection);
   RestoreRequest& request = options->request;
-  command.add_option("url", request.url, "file:///DIRECTORY")->required();
-  CLI::Option* tenant =
-      command.add_option("--tenant", request.tenant_name, "Its name at the restored moment")
-          ->required();
+  add_store_options(command, options->store);
+  CLI::Option* tenant = command.add_option(
+      "--tenant", request.tenant_name, "Its name at the restored moment; by default all tenants");
   command.add_option("--as", request.new_name, "The new tenant's name; by default the same")
       ->needs(tenant);
   CLI::Option* version = command.add_option("--version", request.point.version,

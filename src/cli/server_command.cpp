@@ -10,6 +10,7 @@
 #include "cli/data_directory_check.h"
 #include "cli/heap_control.h"
 #include "node/node.h"
+#include "object_stores/threaded_object_store.h"
 #include "protocol/cluster_file_updater.h"
 #include "roles/resolver/resolver.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
@@ -181,6 +182,7 @@ Status run_server(const ServerOptions& options) {
   HeapControl heap(options.memory_bytes, node->capabilities.storage);
 
   RealRuntime runtime;
+  runtime.set_object_store_factory(open_threaded_object_store);
   runtime.set_minimum_severity(options.log_level);
   CIRRUS_RETURN_IF_ERROR(runtime.open_data_directory(options.data_directory));
   CIRRUS_RETURN_IF_ERROR(check_data_directory(runtime.get_disk().get_file_system()));

@@ -4,6 +4,8 @@
 
 #include "cli/command.h"
 #include "cli/database_session.h"
+#include "cli/tenant_copy_commands.h"
+#include "restore/backup_client.h"
 
 namespace cirrus::cli {
 namespace {
@@ -35,6 +37,7 @@ struct TenantOptions {
   std::array<std::optional<uint64_t>, kQuotaFields.size()> quota_values;
   bool is_json = false;
   bool includes_sizes = false;
+  bool is_forced = false;
 };
 
 using TenantAction = Task<Status> (*)(Database&, const TenantOptions&);
@@ -47,7 +50,15 @@ Task<Status> create_tenants(Database& database, const TenantOptions& options) {
 }
 
 Task<Status> delete_tenants(Database& database, const TenantOptions& options) {
-  return database.change_tenants({.deleted_names = options.names});
+  BackupClient client(database);
+  if (options.is_forced) co_return co_await client.purge_tenants(options.names);
+  co_return co_await database.change_tenants({.deleted_names = options.names});
+}
+
+template <bool kIsReadOnly>
+Task<Status> set_lock(Database& database, const TenantOptions& options) {
+  BackupClient client(database);
+  co_return co_await client.set_tenant_lock(options.names.front(), kIsReadOnly);
 }
 
 std::string get_printable_name(const TenantInfo& tenant) {
@@ -74,6 +85,7 @@ nlohmann::ordered_json convert_tenant(const TenantInfo& tenant) {
     row[fmt::format("{}_quota", field.name)] = tenant.quota.*field.member;
   }
   row["over_storage_quota"] = tenant.is_over_storage_quota;
+  row["locked"] = tenant.is_read_only();
   return row;
 }
 
@@ -100,15 +112,32 @@ Task<Status> list_tenants(Database& database, const TenantOptions& options) {
   co_return Status();
 }
 
+Task<Status> print_tenant_status(Database& database, const TenantOptions& options) {
+  BackupClient client(database);
+  const Result<TenantInfo> tenant = co_await client.find_tenant(options.names.front());
+  CIRRUS_CO_RETURN_IF_ERROR(tenant);
+  const std::vector<TenantInfo> tenants{*tenant};
+  const Result<StoredBytes> sizes = co_await fetch_stored_bytes(database, tenants);
+  CIRRUS_CO_RETURN_IF_ERROR(sizes);
+  nlohmann::ordered_json row = convert_tenant(*tenant);
+  row["stored_bytes"] =
+      sizes->empty() ? nlohmann::ordered_json() : nlohmann::ordered_json(sizes->at(tenant->id));
+  if (options.is_json) {
+    fmt::print("{}\n", row.dump(2));
+    co_return Status();
+  }
+  for (const auto& [name, value] : row.items()) {
+    fmt::print("{} {}\n", name, value.is_string() ? value.get<std::string>() : value.dump());
+  }
+  co_return Status();
+}
+
 Task<Result<TenantQuota>> read_quota(Database& database, std::optional<Bytes> name) {
   if (!name.has_value()) co_return co_await database.get_default_quota();
-  const auto tenants = co_await database.list_tenants(make_single_key_range(*name));
-  CIRRUS_CO_RETURN_IF_ERROR(tenants);
-  if (tenants->empty()) {
-    co_return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist",
-                         escape_bytes(*name));
-  }
-  co_return tenants->front().quota;
+  BackupClient client(database);
+  const Result<TenantInfo> tenant = co_await client.find_tenant(*name);
+  CIRRUS_CO_RETURN_IF_ERROR(tenant);
+  co_return tenant->quota;
 }
 
 // Applies the given options, if any, to the quota of tenant `name` or else to the default quota,
@@ -169,16 +198,27 @@ void add_tenant_command(CommandSet& commands) {
   add("create", "Create tenants, all or none", create_tenants)
       .add_option("names", options->names, "Tenant names")
       ->required();
-  add("delete", "Delete empty tenants, all or none", delete_tenants)
-      .add_option("names", options->names, "Tenant names")
-      ->required();
+  CLI::App& deletion = add("delete", "Delete empty tenants, all or none", delete_tenants);
+  deletion.add_option("names", options->names, "Tenant names")->required();
+  deletion.add_flag("--force", options->is_forced, "Also delete their keys");
+  const auto add_with_name = [&](const char* name, const char* description,
+                                 TenantAction action) -> auto& {
+    CLI::App& command = add(name, description, action);
+    command.add_option("name", options->names, "Tenant name")->required()->expected(1);
+    return command;
+  };
+  add_with_name("lock", "Make a tenant refuse commits", set_lock<true>);
+  add_with_name("unlock", "Permit commits again", set_lock<false>);
+  add_with_name("status", "Show a tenant's id, lock, quotas and size", print_tenant_status)
+      .add_flag("--json", options->is_json, "Print JSON");
+  add_tenant_copy_commands(group);
   CLI::App& list = add("list", "List the tenants", list_tenants);
   list.add_flag("--json", options->is_json, "Print ids and quotas as JSON");
   list.add_flag("--sizes", options->includes_sizes, "Also print each tenant's stored bytes");
 
-  CLI::App& quota = add("quota", "Show or change a tenant's quotas; 0 is unlimited", update_quota);
-  quota.add_option("name", options->names, "Tenant name")->required()->expected(1);
-  add_quota_options(quota, *options);
+  add_quota_options(
+      add_with_name("quota", "Show or change a tenant's quotas; 0 is unlimited", update_quota),
+      *options);
   add_quota_options(
       add("default-quota", "Show or change the quotas that new tenants get", update_default_quota),
       *options);

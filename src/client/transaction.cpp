@@ -156,6 +156,8 @@ void Transaction::set_read_version(Version version) { attempt_->set_read_version
 
 void Transaction::enable_system_key_reads() { attempt_->enable_system_key_reads(); }
 
+void Transaction::enable_system_key_writes() { attempt_->get_writes().enable_system_key_writes(); }
+
 Task<Result<std::optional<Bytes>>> Transaction::get(Bytes key, Isolation isolation) {
   Status key_status = client::check_readable_key(key);
   return run_read<std::optional<Bytes>>(

@@ -66,6 +66,8 @@ class Transaction {
   // This attempt's later range reads and selectors extend to \xff\xff, so they see the metadata
   // version key.
   void enable_system_key_reads();
+  // The same for its later writes. These keys are for the tools of CirrusKV, not for applications.
+  void enable_system_key_writes();
 
   Task<Result<std::optional<Bytes>>> get(Bytes key, Isolation isolation = Isolation::serializable);
   Task<Result<Bytes>> get_key(KeySelector selector, Isolation isolation = Isolation::serializable);

@@ -259,8 +259,8 @@ class Node {
     }
     if (log_host_ != nullptr) std::ranges::copy(log_host_->get_roles(), std::back_inserter(roles));
     if (storage_ != nullptr) roles.push_back(storage_.get());
-    if (backup_host_ != nullptr && backup_host_->find_manager() != nullptr) {
-      roles.push_back(backup_host_->find_manager());
+    if (backup_host_ != nullptr) {
+      std::ranges::copy(backup_host_->get_roles(), std::back_inserter(roles));
     }
     return roles;
   }

@@ -1,10 +1,11 @@
 #pragma once
 
-// An administrator's requests for backups and restores. All are idempotent.
+// An administrator's requests for backups, restores and the locks of tenants. All are idempotent.
 
 #include <optional>
 #include <vector>
 
+#include "protocol/controller_messages.h"
 #include "protocol/metadata.h"
 #include "protocol/staging_tenant.h"
 
@@ -43,7 +44,11 @@ struct BackupStatus {
   BackupProgress progress;
   Version committed_version = 0;  // A fresh read version.
   uint64_t instance_id = 0;       // Of the cluster.
-  CIRRUS_FIELDS((1, configuration), (2, progress), (3, committed_version), (4, instance_id));
+  uint64_t configuration_version =
+      0;                            // Of the distributor's view, which may lag behind the register.
+  std::vector<RestoreId> restores;  // Those that have staging tenants.
+  CIRRUS_FIELDS((1, configuration), (2, progress), (3, committed_version), (4, instance_id),
+                (5, configuration_version), (6, restores));
 };
 
 struct BackupStatusRequest {
@@ -52,23 +57,22 @@ struct BackupStatusRequest {
   using Reply = BackupStatus;
 };
 
-// Starts, changes or stops the backup. Fails with not_committed if another change has committed
-// after `read_version`, so that a delayed duplicate undoes nothing.
-struct ConfigureBackupRequest {
-  static constexpr rpc::MessageSpec kSpec{"distributor.configure_backup",
+// The distributor passes `request` to the controller, which a client does not know.
+struct RelayConfigurationRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.relay_configuration",
                                           rpc::Access::administrator};
   using Reply = rpc::Empty;
 
-  std::optional<BackupConfiguration> configuration;
-  Version read_version = 0;
-  CIRRUS_FIELDS((1, configuration), (2, read_version));
+  ConfigureRequest request;
+  CIRRUS_FIELDS((1, request));
 };
 
 struct RestoredTenant {
   Bytes name;
   TenantQuota quota;
   TenantId id = 0;  // Of its staging tenant.
-  CIRRUS_FIELDS((1, name), (2, quota), (3, id));
+  bool is_read_only = false;
+  CIRRUS_FIELDS((1, name), (2, quota), (3, id), (4, is_read_only));
 };
 
 struct BeginRestoreReply {
@@ -89,11 +93,12 @@ struct BeginRestoreRequest {
   CIRRUS_FIELDS((1, restore), (2, names), (3, replaces_default_tenant));
 };
 
-// The distributor deletes the staging tenants of a restore whose lease has expired.
+// The distributor deletes the staging tenants of a restore whose lease has expired. Until then, a
+// repeated command continues it.
 struct RenewRestoreRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.renew_restore", rpc::Access::administrator};
   using Reply = rpc::Empty;
-  static constexpr Duration kLeaseDuration = 60s;
+  static constexpr Duration kLeaseDuration = 10min;
 
   RestoreId restore = 0;
   CIRRUS_FIELDS((1, restore));
@@ -101,7 +106,8 @@ struct RenewRestoreRequest {
 
 inline Error make_expired_lease_error() {
   return make_error(ErrorCode::tenant_not_found,
-                    "the cluster has discarded the restore after {} s without contact; repeat it",
+                    "another command has ended the restore, or the cluster has discarded it after "
+                    "{} s without contact",
                     to_seconds(RenewRestoreRequest::kLeaseDuration));
 }
 
@@ -124,6 +130,28 @@ struct AbortRestoreRequest {
 
   RestoreId restore = 0;
   CIRRUS_FIELDS((1, restore));
+};
+
+// Locks or unlocks a tenant, by raising its lock_change_count to this one. Fails with
+// tenant_not_found, or with not_committed if the count would rise by more than 1.
+struct ChangeTenantLockRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.change_tenant_lock",
+                                          rpc::Access::administrator};
+  using Reply = rpc::Empty;
+
+  TenantId tenant = 0;
+  uint64_t lock_change_count = 0;
+  CIRRUS_FIELDS((1, tenant), (2, lock_change_count));
+};
+
+// Deletes those of the tenants that exist, with their rows, atomically.
+struct PurgeTenantsRequest {
+  static constexpr rpc::MessageSpec kSpec{"distributor.purge_tenants", rpc::Access::administrator};
+  using Reply = rpc::Empty;
+  static constexpr size_t kMaxTenantCount = 1000;
+
+  std::vector<TenantId> tenants;
+  CIRRUS_FIELDS((1, tenants));
 };
 
 }  // namespace cirrus

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/backup_configuration.h"
 #include "protocol/history.h"
 #include "protocol/recovery_plan.h"
 #include "protocol/team_suspension.h"
@@ -30,6 +31,9 @@ struct VersionLimits {
 
   friend bool operator==(const VersionLimits&, const VersionLimits&) = default;
 };
+
+// The highest ClusterConfiguration::min_version. It leaves versions for 146,000 years.
+constexpr Version kMaxAdvancedVersion = Version{1} << 62;
 
 constexpr uint32_t kMaxProxyCount = 64;
 constexpr uint32_t kMaxResolverCount = 32;
@@ -95,11 +99,12 @@ struct ClusterConfiguration {
   std::vector<ConfigurationChange> recent_changes;  // Oldest first.
   // Every later generation starts above this version, by a lossless jump. It never decreases.
   Version min_version = 0;
+  std::optional<BackupConfiguration> backup;
   CIRRUS_STORED_FIELDS((1, replica_count), (2, commit_proxy_count), (3, read_version_proxy_count),
                        (4, resolver_count), (5, log_group_count), (6, spare_storage_count),
                        (7, drained_nodes), (8, revoked_credentials), (9, version),
                        (12, maintenance), (13, retired_nodes), (14, drain_targets),
-                       (15, recent_changes), (20, min_version));
+                       (15, recent_changes), (20, min_version), (40, backup));
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();

@@ -206,12 +206,14 @@ struct ConfigureRequest {
   // Without an id, a duplicate succeeds exactly while its change is in effect.
   uint64_t request_id = 0;
   std::optional<ControllerTime> expiry;  // The request also expires with that term.
-  Version min_version = 0;
+  Version min_version = 0;               // A value below the configured one has no effect.
+  std::optional<BackupChange> backup_change;
   CIRRUS_FIELDS((1, commit_proxy_count), (2, read_version_proxy_count), (3, resolver_count),
                 (4, log_group_count), (5, spare_storage_count), (6, nodes_to_drain),
                 (7, nodes_to_undrain), (8, credentials_to_revoke), (9, configuration_version),
                 (12, maintenance), (13, maintenance_span), (14, targets_to_drain),
-                (15, targets_to_undrain), (16, request_id), (17, expiry), (20, min_version));
+                (15, targets_to_undrain), (16, request_id), (17, expiry), (20, min_version),
+                (40, backup_change));
 
   friend bool operator==(const ConfigureRequest&, const ConfigureRequest&) = default;
 };

@@ -57,6 +57,7 @@ enum class RoleKind : uint8_t {
   distributor,
   rate_limiter,
   backup,
+  tenant_copy,
 };
 
 inline std::string_view get_role_name(RoleKind kind) {
@@ -83,6 +84,8 @@ inline std::string_view get_role_name(RoleKind kind) {
       return "rate_limiter";
     case RoleKind::backup:
       return "backup";
+    case RoleKind::tenant_copy:
+      return "tenant_copy";
   }
   return "unknown";
 }

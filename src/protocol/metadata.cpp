@@ -55,11 +55,6 @@ class Metadata::Update {
 
   void operator()(const SetDefaultQuota& change) { metadata_.default_quota_ = change.quota; }
 
-  void operator()(const ConfigureBackup& change) {
-    metadata_.backup_ = change.configuration;
-    metadata_.backup_change_version_ = commit_version_;
-  }
-
   void operator()(const PutTeam& change) {
     Team team = change.team;
     if (team.created_version == 0) team.created_version = commit_version_;

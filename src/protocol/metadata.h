@@ -9,7 +9,6 @@
 #include "base/paged_map.h"
 #include "base/range_map.h"
 #include "base/serialization.h"
-#include "protocol/backup_configuration.h"
 #include "protocol/history.h"
 #include "protocol/key_space.h"
 #include "protocol/request_outcomes.h"
@@ -40,8 +39,13 @@ struct TenantInfo {
   // Commit proxies refuse growth with storage_quota_exceeded.
   bool is_over_storage_quota = false;
   TenantQuota quota;
+  // How often an administrator has locked or unlocked the tenant.
+  uint64_t lock_change_count = 0;
   CIRRUS_STORED_FIELDS((1, id), (2, name), (3, creation_request_id), (4, is_locked),
-                       (5, is_over_storage_quota), (6, quota));
+                       (5, is_over_storage_quota), (6, quota), (20, lock_change_count));
+
+  // Commit proxies then refuse its commits with tenant_read_only.
+  bool is_read_only() const { return lock_change_count % 2 == 1; }
 };
 
 struct TeamMember {
@@ -138,7 +142,8 @@ struct PutTenant {
 struct RemoveTenant {
   static constexpr uint32_t kVariantNumber = 2;
   TenantId tenant = 0;
-  CIRRUS_STORED_FIELDS((1, tenant));
+  bool clears_rows = false;  // If false, the tenant must have no key below kUserKeyEnd.
+  CIRRUS_STORED_FIELDS((1, tenant), (20, clears_rows));
 };
 struct PutTeam {
   static constexpr uint32_t kVariantNumber = 3;
@@ -213,14 +218,8 @@ struct SetDefaultQuota {
   CIRRUS_STORED_FIELDS((1, quota));
 };
 
-struct ConfigureBackup {
-  static constexpr uint32_t kVariantNumber = 11;
-  std::optional<BackupConfiguration> configuration;  // Empty to stop the backup.
-  CIRRUS_STORED_FIELDS((1, configuration));
-};
-
 using MetadataChange = std::variant<PutTenant, RemoveTenant, PutTeam, RemoveTeam, AssignShard,
-                                    Salvage, AnnounceTenants, SetDefaultQuota, ConfigureBackup>;
+                                    Salvage, AnnounceTenants, SetDefaultQuota>;
 
 // Changes that apply in order and atomically, and only to the metadata of `base_version`.
 struct MetadataDelta {
@@ -260,10 +259,6 @@ class Metadata {
   const TenantMapHistory& get_tenant_map_history() const { return tenant_map_history_; }
   const RequestOutcomes& get_request_outcomes() const { return *request_outcomes_; }
   const std::map<TeamId, Team>& get_teams() const { return teams_; }
-
-  const std::optional<BackupConfiguration>& get_backup() const { return backup_; }
-  // The commit version of the last ConfigureBackup, or 0.
-  Version get_backup_change_version() const { return backup_change_version_; }
 
   // Covers all absolute keys. Every owner is kNoTeam until the first teams exist.
   const RangeMap<Shard>& get_shards() const { return shards_; }
@@ -316,8 +311,6 @@ class Metadata {
   Version replacement_version_ = 0;
   std::vector<TeamId> abandoned_teams_;
   TenantQuota default_quota_;
-  std::optional<BackupConfiguration> backup_;
-  Version backup_change_version_ = 0;
   PagedHashMap<TenantInfo> tenants_;
   PagedMap<TenantId> tenant_names_;
   PagedMap<TenantId> restricted_tenants_;

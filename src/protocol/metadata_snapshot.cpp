@@ -22,8 +22,6 @@ SnapshotPart SnapshotSplitter::take_part(Version version, size_t max_bytes) {
     part.replacement_version = metadata_.replacement_version_;
     part.replaced_team_count = part.abandoned_teams.size();
     part.default_quota = metadata_.default_quota_;
-    part.backup = metadata_.backup_;
-    part.backup_change_version = metadata_.backup_change_version_;
     part.request_outcomes = *metadata_.request_outcomes_;
     part.unknown_fields = metadata_.unknown_fields_;
     for (const auto& [id, team] : metadata_.teams_) part.teams.push_back(team);
@@ -60,8 +58,6 @@ Result<std::optional<Snapshot>> SnapshotAssembler::add_entry(Version version, By
                                         ? part->replacement_version
                                         : part->salvage_version;
     metadata.default_quota_ = part->default_quota;
-    metadata.backup_ = part->backup;
-    metadata.backup_change_version_ = part->backup_change_version;
     metadata.tenant_map_history_ = TenantMapHistory(version);
     RequestOutcomes& outcomes = metadata.request_outcomes_.get_mutable();
     outcomes = part->request_outcomes;

@@ -40,14 +40,11 @@ struct SnapshotPart {
   uint64_t replaced_team_count = 0;
   std::vector<uint64_t> fork_tenant_numbers;
   std::optional<bool> has_been_reset;  // Empty in disk formats 1 and 2.
-  std::optional<BackupConfiguration> backup;
-  Version backup_change_version = 0;
   CIRRUS_STORED_FIELDS((1, version), (2, next_tenant_number), (3, next_team_id), (4, tenants),
                        (5, teams), (6, shards), (7, skipped_tenant_count), (8, salvage_version),
                        (9, abandoned_teams), (14, default_quota), (10, previous_part_version),
                        (11, is_last), (20, request_outcomes), (25, replacement_version),
-                       (26, replaced_team_count), (27, fork_tenant_numbers), (28, has_been_reset),
-                       (40, backup), (41, backup_change_version));
+                       (26, replaced_team_count), (27, fork_tenant_numbers), (28, has_been_reset));
 };
 
 class SnapshotSplitter {

@@ -38,7 +38,8 @@ struct RoleHealth {
   bool is_space_low = false;
   uint64_t packet_count = 0;       // From clients, since the role started.
   bool is_awaiting_space = false;  // An open log cannot write until its disk has free space.
-  // Of a backup: the logs should keep all streams after this version; 0 until it is known.
+  // Of a backup or a tenant copy: the logs should keep all streams after this version; 0 until it
+  // is known.
   Version retained_version = 0;
   CIRRUS_FIELDS((1, kind), (2, service), (3, failure), (4, suspected_nodes), (5, has_restarted),
                 (6, reclaimable_bytes), (7, is_space_low), (12, packet_count),

@@ -1,9 +1,13 @@
 #include "restore/backup_client.h"
 
-#include "backup/repository.h"
 #include "client/database_context.h"
 
 namespace cirrus {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+
+}  // namespace
 
 template <typename Request>
 Task<Result<typename Request::Reply>> BackupClient::call_distributor(Request request) {
@@ -16,7 +20,6 @@ Task<Result<BackupStatus>> BackupClient::get_status() {
 }
 
 Task<Result<BackupStatus>> BackupClient::wait_until_current(Duration timeout) {
-  constexpr Duration kPollInterval = 50ms;
   const Instant deadline = database_.get_runtime().get_time() + timeout;
   std::optional<backup::TimeSample> moment;
   for (;; co_await sleep_for(kPollInterval)) {
@@ -41,28 +44,40 @@ Task<Result<BackupStatus>> BackupClient::wait_until_current(Duration timeout) {
   }
 }
 
-Task<Status> BackupClient::start_backup(std::string url, std::optional<Duration> retention) {
+Task<Status> BackupClient::change_configuration(const BackupStatus& status,
+                                                ConfigureRequest request) {
+  request.configuration_version = status.configuration_version;
+  const Result<rpc::Empty> reply = co_await call_distributor(RelayConfigurationRequest{request});
+  if (!reply.has_error(ErrorCode::not_committed)) CIRRUS_CO_RETURN_IF_ERROR(reply);
+  for (;; co_await sleep_for(kPollInterval)) {
+    const Result<BackupStatus> current = co_await get_status();
+    CIRRUS_CO_RETURN_IF_ERROR(current);
+    if (current->configuration_version != status.configuration_version) co_return reply.to_status();
+  }
+}
+
+Task<Status> BackupClient::start_backup(backup::StoreAccess store,
+                                        std::optional<Duration> retention) {
   Runtime& runtime = database_.get_runtime();
-  const Result<std::shared_ptr<ObjectStore>> store = runtime.open_object_store(url);
-  CIRRUS_CO_RETURN_IF_ERROR(store);
+  const Result<std::shared_ptr<ObjectStore>> objects = runtime.open_object_store(store.location);
+  CIRRUS_CO_RETURN_IF_ERROR(objects);
   while (true) {
     const Result<BackupStatus> status = co_await get_status();
     CIRRUS_CO_RETURN_IF_ERROR(status);
     const std::optional<BackupConfiguration>& current = status->configuration;
-    if (current.has_value() && current->destination.url != (*store)->get_url()) {
+    if (current.has_value() && current->get_url() != (*objects)->get_url()) {
       co_return make_error(ErrorCode::invalid_argument,
                            "a backup to {} is running; run `cirruskv backup stop` first",
-                           current->destination.url);
+                           current->get_url());
     }
     const Result<backup::Repository> repository =
-        co_await backup::Repository::open_or_create(runtime, url, status->instance_id);
+        co_await backup::Repository::open_or_create(runtime, store, {status->instance_id});
     CIRRUS_CO_RETURN_IF_ERROR(repository);
-    const BackupConfiguration configuration{
+    const BackupChange change{BackupConfiguration{
         repository->get_destination(),
-        retention.value_or(current.has_value() ? current->retention : kDefaultRetention)};
-    const Result<rpc::Empty> reply =
-        co_await call_distributor(ConfigureBackupRequest{configuration, status->committed_version});
-    if (!reply.has_error(ErrorCode::not_committed)) co_return reply.to_status();
+        retention.value_or(current.has_value() ? current->retention : kDefaultRetention)}};
+    const Status result = co_await change_configuration(*status, {.backup_change = change});
+    if (!result.has_error(ErrorCode::not_committed)) co_return result;
   }
 }
 
@@ -70,10 +85,54 @@ Task<Status> BackupClient::stop_backup() {
   while (true) {
     const Result<BackupStatus> status = co_await get_status();
     CIRRUS_CO_RETURN_IF_ERROR(status);
-    const Result<rpc::Empty> reply =
-        co_await call_distributor(ConfigureBackupRequest{std::nullopt, status->committed_version});
+    const Status result = co_await change_configuration(*status, {.backup_change = BackupChange()});
+    if (!result.has_error(ErrorCode::not_committed)) co_return result;
+  }
+}
+
+Task<Status> BackupClient::advance_version(Version version) {
+  if (version < 0)
+    co_return make_error(ErrorCode::invalid_argument, "version {} is negative", version);
+  for (bool is_configured = false;; co_await sleep_for(kPollInterval)) {
+    const Result<BackupStatus> status = co_await get_status();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    if (status->committed_version >= version) co_return Status();
+    if (is_configured) continue;
+    const Status result = co_await change_configuration(*status, {.min_version = version});
+    if (!result.has_error(ErrorCode::not_committed)) CIRRUS_CO_RETURN_IF_ERROR(result);
+    is_configured = result.is_ok();
+  }
+}
+
+Task<Result<TenantInfo>> BackupClient::find_tenant(Bytes name) {
+  const auto tenants = co_await database_.list_tenants(make_single_key_range(name));
+  CIRRUS_CO_RETURN_IF_ERROR(tenants);
+  if (!tenants->empty()) co_return tenants->front();
+  co_return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist", escape_bytes(name));
+}
+
+Task<Status> BackupClient::set_tenant_lock(Bytes name, bool is_read_only) {
+  while (true) {
+    const Result<TenantInfo> tenant = co_await find_tenant(name);
+    if (!tenant.is_ok() || tenant->is_read_only() == is_read_only) co_return tenant.to_status();
+    const Result<rpc::Empty> reply = co_await call_distributor(
+        ChangeTenantLockRequest{tenant->id, tenant->lock_change_count + 1});
     if (!reply.has_error(ErrorCode::not_committed)) co_return reply.to_status();
   }
+}
+
+Task<Status> BackupClient::purge_tenants(std::vector<Bytes> names) {
+  PurgeTenantsRequest request;
+  for (Bytes& name : names) {
+    const Result<TenantInfo> tenant = co_await find_tenant(std::move(name));
+    CIRRUS_CO_RETURN_IF_ERROR(tenant);
+    request.tenants.push_back(tenant->id);
+  }
+  co_return (co_await call_distributor(std::move(request))).to_status();
+}
+
+Task<Result<backup::TenantCopyStep>> BackupClient::copy_tenant(backup::CopyTenantRequest request) {
+  return call_distributor(std::move(request));
 }
 
 Task<Result<BeginRestoreReply>> BackupClient::begin_restore(BeginRestoreRequest request) {

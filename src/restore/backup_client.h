@@ -1,12 +1,14 @@
 #pragma once
 
+#include "backup/repository.h"
+#include "backup/tenant_copy_messages.h"
 #include "client/database.h"
 #include "protocol/backup_messages.h"
 
 namespace cirrus {
 
-// An administrator's requests for backups and restores. Each waits while the cluster is
-// unavailable, and fails with permission_denied for a tenant's credential.
+// An administrator's requests for backups, restores and the data of tenants. Each waits while the
+// cluster is unavailable, and fails with permission_denied for a tenant's credential.
 class BackupClient {
  public:
   explicit BackupClient(Database& database) : database_(database) {}
@@ -18,10 +20,23 @@ class BackupClient {
   Task<Result<BackupStatus>> wait_until_current(Duration timeout);
 
   // Prepares the store, and makes the cluster back up to it. If that backup runs already, it only
-  // sets the retention; if another one runs, it fails with invalid_argument. Without `retention`, a
-  // running backup keeps its own, and a new one gets kDefaultRetention.
-  Task<Status> start_backup(std::string url, std::optional<Duration> retention = {});
+  // sets the retention and the credentials; if another one runs, it fails with invalid_argument.
+  // Without `retention`, a running backup keeps its own, and a new one gets kDefaultRetention.
+  Task<Status> start_backup(backup::StoreAccess store, std::optional<Duration> retention = {});
   Task<Status> stop_backup();
+
+  // Returns once no later commit can have a version at or below `version`. That takes a recovery,
+  // unless the cluster has passed it already. Fails with invalid_argument.
+  Task<Status> advance_version(Version version);
+
+  // The next three fail with tenant_not_found.
+  Task<Result<TenantInfo>> find_tenant(Bytes name);
+  // No commit to the tenant has a version above that of a lock.
+  Task<Status> set_tenant_lock(Bytes name, bool is_read_only);
+  // Deletes the tenants with their rows, all or none.
+  Task<Status> purge_tenants(std::vector<Bytes> names);
+
+  Task<Result<backup::TenantCopyStep>> copy_tenant(backup::CopyTenantRequest request);
 
   Task<Result<BeginRestoreReply>> begin_restore(BeginRestoreRequest request);
   Task<Status> renew_restore(RestoreId restore);
@@ -33,6 +48,10 @@ class BackupClient {
  private:
   template <typename Request>
   Task<Result<typename Request::Reply>> call_distributor(Request request);
+
+  // Applies `request` unless the configuration has changed since `status`, and returns once the
+  // status reflects it. Fails with not_committed.
+  Task<Status> change_configuration(const BackupStatus& status, ConfigureRequest request);
 
   Database& database_;
 };

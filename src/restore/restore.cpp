@@ -1,16 +1,24 @@
 #include "restore/restore.h"
 
+#include "base/software_version.h"
 #include "client/transaction.h"
-#include "restore/backup_client.h"
-#include "restore/tenant_writer.h"
-#include "runtime/combinators.h"
+#include "restore/staging.h"
 
 namespace cirrus {
-namespace restore {
 namespace {
 
-// After this time, the expiry of the lease deletes the staging tenants instead.
-constexpr Duration kAbortTimeout = 10s;
+// All that determines the transactions of a restore, apart from the names of its tenants.
+struct RestoreFingerprint {
+  uint64_t store_id = 0;
+  Version version = 0;
+  backup::SequenceNumber first_sequence = 0;
+  backup::SequenceNumber last_sequence = 0;
+  std::optional<TenantId> tenant;  // Empty for all.
+  RestoreOptions options;
+  std::string software_version;
+  CIRRUS_FIELDS((1, store_id), (2, version), (3, first_sequence), (4, last_sequence), (5, tenant),
+                (6, options), (7, software_version));
+};
 
 // Returns the tenants to restore, with their ids in the backup and their new names.
 Result<std::vector<backup::CatalogTenant>> select_tenants(const backup::TenantCatalog& catalog,
@@ -23,7 +31,7 @@ Result<std::vector<backup::CatalogTenant>> select_tenants(const backup::TenantCa
   }
   const Bytes& name = *request.tenant_name;
   if (const auto tenant = catalog.tenants.find(name); tenant != catalog.tenants.end()) {
-    tenants.emplace_back(tenant->second).name = request.new_name.value_or(name);
+    tenants.push_back({tenant->second.id, request.new_name.value_or(name), tenant->second.quota});
     return tenants;
   }
   const auto deletion = catalog.deletion_versions.find(name);
@@ -59,121 +67,68 @@ Task<Status> check_cluster_is_empty(Database& database) {
   co_return Status();
 }
 
-class RestoreJob {
- public:
-  RestoreJob(Database& database, const RestoreRequest& request, RestoreProgress& progress)
-      : database_(database),
-        client_(database),
-        request_(request),
-        progress_(progress),
-        publication_{database.get_runtime().get_random().draw_bits()},
-        lease_task_(database.get_runtime().get_scheduler()) {}
+Task<Result<Version>> replay_plan(const backup::Repository& repository, backup::RestorePlan plan,
+                                  std::vector<TenantId> tenants, backup::ReplayTarget& target) {
+  const Status status = co_await replay_tenants(repository, plan, std::move(tenants), target);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return plan.version;
+}
 
-  Task<Status> run_steps(const backup::Repository& repository, backup::RestorePlan plan,
-                         Version cluster_version) {
-    const Result<backup::TenantCatalog> catalog = co_await read_catalog(repository, plan);
-    CIRRUS_CO_RETURN_IF_ERROR(catalog);
-    const auto tenants = select_tenants(*catalog, request_, plan.version);
-    CIRRUS_CO_RETURN_IF_ERROR(tenants);
-    progress_ = {plan.version, tenants->size()};
-
-    Status status = co_await create_staging_tenants(*tenants);
-    if (status.is_ok() && cluster_version < plan.version) {
-      status = co_await request_.advance_version(plan.version);
-    }
-    if (status.is_ok()) status = co_await write_tenants(repository, plan, *tenants);
-    if (status.is_ok()) status = co_await publish_tenants(catalog->default_quota);
-    lease_task_.cancel_all();
-    if (!status.is_ok()) {
-      co_await run_with_timeout(client_.abort_restore(publication_.restore), kAbortTimeout);
-    }
-    co_return status;
+// With `is_import`, the request's tenant is the only one of the catalog.
+Task<Status> run_restore(Database& database, RestoreRequest request, bool is_import,
+                         RestoreProgress& progress) {
+  if (request.new_name.has_value()) CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(*request.new_name));
+  const auto repository =
+      co_await backup::Repository::open_existing(database.get_runtime(), request.store);
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  if (is_import && repository->get_identity().owner.exported_tenant == backup::kNoTenant) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "{} holds a backup instead of an export; use `cirruskv restore --tenant`",
+                         request.store.location.url);
   }
+  const Result<backup::RestorePlan> plan = co_await plan_restore(*repository, request.point);
+  CIRRUS_CO_RETURN_IF_ERROR(plan);
+  const Result<backup::TenantCatalog> catalog = co_await read_catalog(*repository, *plan);
+  CIRRUS_CO_RETURN_IF_ERROR(catalog);
+  if (is_import)
+    request.tenant_name = catalog->tenants.empty() ? Bytes() : catalog->tenants.begin()->first;
+  const auto tenants = select_tenants(*catalog, request, plan->version);
+  CIRRUS_CO_RETURN_IF_ERROR(tenants);
 
- private:
-  bool is_whole_cluster() const { return !request_.tenant_name.has_value(); }
-
-  Task<> renew_lease() {
-    while (true) {
-      co_await sleep_for(RenewRestoreRequest::kLeaseDuration / 10);
-      // An expiry shows as an error of the next commit.
-      static_cast<void>(co_await client_.renew_restore(publication_.restore));
-    }
+  std::vector<TenantId> ids(tenants->size());
+  std::ranges::transform(*tenants, ids.begin(), &backup::CatalogTenant::id);
+  restore::TenantSource source{.tenants = *tenants,
+                               .write_data = [&](backup::ReplayTarget& target) {
+                                 return replay_plan(*repository, *plan, ids, target);
+                               }};
+  if (!request.tenant_name.has_value()) source.default_quota = catalog->default_quota;
+  if (!ids.empty()) {
+    source.fingerprint = serialize(RestoreFingerprint{
+        repository->get_identity().store_id, plan->version, plan->pass.first_sequence,
+        plan->last_sequence,
+        request.tenant_name.has_value() ? std::optional(ids.front()) : std::nullopt,
+        request.options, std::string(get_software_version())});
   }
-
-  Task<Status> create_staging_tenants(std::span<const backup::CatalogTenant> tenants) {
-    lease_task_.spawn(renew_lease());
-    while (!tenants.empty()) {
-      BeginRestoreRequest request{publication_.restore, {}, is_whole_cluster()};
-      for (const backup::CatalogTenant& tenant :
-           tenants.first(std::min(tenants.size(), BeginRestoreRequest::kMaxNameCount))) {
-        request.names.push_back(tenant.name);
-      }
-      const Result<BeginRestoreReply> reply = co_await client_.begin_restore(std::move(request));
-      CIRRUS_CO_RETURN_IF_ERROR(reply);
-      for (const TenantId id : reply->tenants) {
-        publication_.tenants.push_back({tenants.front().name, tenants.front().quota, id});
-        tenants = tenants.subspan(1);
-      }
-    }
-    co_return Status();
-  }
-
-  Task<Status> write_tenants(const backup::Repository& repository, const backup::RestorePlan& plan,
-                             std::span<const backup::CatalogTenant> tenants) {
-    std::vector<TenantId> ids;
-    std::map<TenantId, Tenant> destinations;
-    for (const backup::CatalogTenant& tenant : tenants) {
-      ids.push_back(tenant.id);
-      destinations.emplace(
-          tenant.id, database_.open_tenant(make_staging_name(publication_.restore, tenant.name)));
-    }
-    TenantWriter writer(database_, std::move(destinations), request_.options,
-                        progress_.written_bytes);
-    Status status = co_await replay_tenants(repository, plan, std::move(ids), writer);
-    if (status.is_ok()) status = co_await writer.finish_writes();
-    if (status.has_error(ErrorCode::tenant_not_found)) co_return make_expired_lease_error();
-    co_return status;
-  }
-
-  Task<Status> publish_tenants(TenantQuota default_quota) {
-    if (is_whole_cluster()) {
-      Status status = co_await database_.set_default_quota(default_quota);
-      // The deletion fails if the tenant has received a key since the check.
-      if (status.is_ok()) status = co_await database_.delete_tenant(Bytes(kDefaultTenantName));
-      if (!status.has_error(ErrorCode::tenant_not_found)) CIRRUS_CO_RETURN_IF_ERROR(status);
-    }
-    co_return co_await client_.publish_restore(publication_);
-  }
-
-  Database& database_;
-  BackupClient client_;
-  const RestoreRequest& request_;
-  RestoreProgress& progress_;
-  PublishRestoreRequest publication_;
-  TaskGroup lease_task_;
-};
+  co_return co_await restore::create_tenants(database, std::move(source), request.options,
+                                             progress);
+}
 
 }  // namespace
-}  // namespace restore
 
 Task<Status> restore_tenants(Database& database, RestoreRequest request,
                              RestoreProgress& progress) {
-  if (request.new_name.has_value()) CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(*request.new_name));
   if (!request.tenant_name.has_value()) {
-    const Status emptiness = co_await restore::check_cluster_is_empty(database);
+    const Status emptiness = co_await check_cluster_is_empty(database);
     CIRRUS_CO_RETURN_IF_ERROR(emptiness);
   }
-  const Result<backup::Repository> repository =
-      co_await backup::Repository::open_existing(database.get_runtime(), request.url);
-  CIRRUS_CO_RETURN_IF_ERROR(repository);
-  const Result<backup::RestorePlan> plan = co_await plan_restore(*repository, request.point);
-  CIRRUS_CO_RETURN_IF_ERROR(plan);
-  BackupClient client(database);
-  const Result<BackupStatus> cluster = co_await client.get_status();
-  CIRRUS_CO_RETURN_IF_ERROR(cluster);
-  restore::RestoreJob job(database, request, progress);
-  co_return co_await job.run_steps(*repository, *plan, cluster->committed_version);
+  co_return co_await run_restore(database, std::move(request), /*is_import=*/false, progress);
+}
+
+Task<Status> import_tenant(Database& database, backup::StoreAccess store, Bytes name,
+                           RestoreOptions options, RestoreProgress& progress) {
+  return run_restore(database,
+                     {.store = std::move(store), .new_name = std::move(name), .options = options},
+                     /*is_import=*/true, progress);
 }
 
 }  // namespace cirrus

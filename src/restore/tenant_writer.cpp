@@ -1,15 +1,21 @@
 #include "restore/tenant_writer.h"
 
+#include "protocol/backup_messages.h"
+#include "restore/batch_markers.h"
+
 namespace cirrus::restore {
 namespace {
 
 constexpr size_t kMaxCommitCount = 256;
+// A page of a backup slightly exceeds the size of a transaction, and should not become two.
+constexpr size_t kRowBatchFactor = 2;
 
 }  // namespace
 
 Task<Status> add_mutations(Transaction& transaction, const MutationList& mutations) {
   transaction.get_options().is_read_your_writes = false;
   for (const auto& [type, key, value] : mutations) {
+    if (is_marker_key(key)) continue;
     if (key == kMetadataVersionKey) {
       // A new value invalidates what applications have cached under the tenant's name.
       transaction.apply_atomic(MutationType::set_versionstamped_value, key,
@@ -28,19 +34,25 @@ Task<Status> add_mutations(Transaction& transaction, const MutationList& mutatio
 }
 
 TenantWriter::TenantWriter(Database& database, std::map<TenantId, Tenant> destinations,
-                           const RestoreOptions& options, uint64_t& written_bytes)
+                           Bytes fingerprint, const RestoreOptions& options,
+                           RestoreProgress& progress)
     : database_(database),
       destinations_(std::move(destinations)),
+      fingerprint_(std::move(fingerprint)),
       options_(options),
-      written_bytes_(written_bytes),
+      progress_(progress),
       buffer_(options.mutation_buffer_bytes, options.transaction_bytes),
       commits_(database.get_runtime().get_scheduler()) {}
 
 Task<Status> TenantWriter::write_rows(TenantId tenant, KeyValueList rows) {
   WriteBatch batch{tenant};
-  batch.mutations.reserve_bytes(rows.get_byte_size() + rows.size());
-  for (const auto& [key, value] : rows) batch.mutations.push_back({MutationType::set, key, value});
-  co_await start_batch(std::move(batch));
+  for (const auto& [key, value] : rows) {
+    batch.mutations.push_back({MutationType::set, key, value});
+    if (batch.mutations.get_byte_size() >= kRowBatchFactor * options_.transaction_bytes) {
+      co_await start_batch(std::exchange(batch, {tenant}));
+    }
+  }
+  if (!batch.mutations.empty()) co_await start_batch(std::move(batch));
   co_return status_;
 }
 
@@ -71,16 +83,32 @@ Task<> TenantWriter::start_batch(WriteBatch batch) {
   co_await commits_.wait_until_at_most(kMaxCommitCount - 1);
   if (!status_.is_ok()) co_return;
   in_flight_bytes_ += batch.mutations.get_byte_size();
-  commits_.spawn(commit_batch(std::move(batch)));
+  commits_.spawn(commit_batch(std::move(batch), batch_count_++));
 }
 
-Task<> TenantWriter::commit_batch(WriteBatch batch) {
-  const Status status = co_await run_transaction(
+Task<Result<bool>> TenantWriter::add_batch(Transaction& transaction, const WriteBatch& batch,
+                                           uint64_t batch_index) {
+  if (!fingerprint_.empty()) {
+    const Result<bool> is_claimed = co_await claim_batch(transaction, fingerprint_, batch_index);
+    if (!is_claimed.is_ok() || !*is_claimed) co_return is_claimed;
+  }
+  const Status status = co_await add_mutations(transaction, batch.mutations);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return true;
+}
+
+Task<> TenantWriter::commit_batch(WriteBatch batch, uint64_t batch_index) {
+  const Result<bool> is_written = co_await run_transaction(
       database_, destinations_.at(batch.tenant),
-      [&batch](Transaction& transaction) { return add_mutations(transaction, batch.mutations); });
-  if (status_.is_ok()) status_ = status;
+      [&](Transaction& transaction) { return add_batch(transaction, batch, batch_index); });
+  if (is_written.is_ok()) {
+    (*is_written ? progress_.written_bytes : progress_.skipped_bytes) +=
+        batch.mutations.get_byte_size();
+  } else if (status_.is_ok()) {
+    status_ = is_written.has_error(ErrorCode::tenant_not_found) ? make_expired_lease_error()
+                                                                : is_written.get_error();
+  }
   in_flight_bytes_ -= batch.mutations.get_byte_size();
-  written_bytes_ += batch.mutations.get_byte_size();
   batch_ended_.notify_all();
 }
 

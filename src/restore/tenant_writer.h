@@ -15,10 +15,10 @@ Task<Status> add_mutations(Transaction& transaction, const MutationList& mutatio
 // Writes the data of a restore with ordinary transactions, each of which applies exactly once.
 class TenantWriter final : public backup::ReplayTarget {
  public:
-  // `destinations` has the staging tenant for each id of the backup. The writer adds the size of
-  // each committed transaction to `written_bytes`.
-  TenantWriter(Database& database, std::map<TenantId, Tenant> destinations,
-               const RestoreOptions& options, uint64_t& written_bytes);
+  // `destinations` has the staging tenant for each id of the source. Unless `fingerprint` is empty,
+  // the writer uses batch markers.
+  TenantWriter(Database& database, std::map<TenantId, Tenant> destinations, Bytes fingerprint,
+               const RestoreOptions& options, RestoreProgress& progress);
 
   // Each fails with the first error of any earlier transaction.
   Task<Status> write_rows(TenantId tenant, KeyValueList rows) override;
@@ -30,12 +30,17 @@ class TenantWriter final : public backup::ReplayTarget {
  private:
   Task<> flush_buffer();
   Task<> start_batch(WriteBatch batch);
-  Task<> commit_batch(WriteBatch batch);
+  Task<> commit_batch(WriteBatch batch, uint64_t batch_index);
+  // Returns false if the batch has committed already.
+  Task<Result<bool>> add_batch(Transaction& transaction, const WriteBatch& batch,
+                               uint64_t batch_index);
 
   Database& database_;
   std::map<TenantId, Tenant> destinations_;
+  Bytes fingerprint_;
   RestoreOptions options_;
-  uint64_t& written_bytes_;
+  RestoreProgress& progress_;
+  uint64_t batch_count_ = 0;
   MutationBuffer buffer_;
   size_t in_flight_bytes_ = 0;
   Condition batch_ended_;

@@ -16,11 +16,12 @@ namespace cirrus {
 // Invariant: an object is either absent or complete, and its content never changes.
 //
 // Each operation ends within a bounded time. One that fails or is cancelled may still take effect.
+// After unavailable or timed_out, a retry may succeed.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
-  // Returns once the object is durable. Fails with object_exists if the name is taken.
+  // Returns once the object is durable. Fails with object_exists if a durable one has the name.
   virtual Task<Status> create_object(std::string name, Bytes content) = 0;
 
   // Returns fewer than `size` bytes only at the end of the object. Fails with file_not_found.

@@ -18,6 +18,7 @@
 namespace cirrus {
 
 class ObjectStore;
+struct ObjectStoreLocation;
 
 enum class Severity : uint8_t { debug, info, warning, error };
 
@@ -47,8 +48,9 @@ class Runtime {
   // Requires: the process has a data directory.
   virtual Disk& get_disk() = 0;
 
-  // Checks only the form of `url`. Fails with invalid_argument.
-  virtual Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url) = 0;
+  // Checks only the form of `location`. Fails with invalid_argument.
+  virtual Result<std::shared_ptr<ObjectStore>> open_object_store(
+      const ObjectStoreLocation& location) = 0;
 
   // Runs the CPU-bound `job` outside the event loop. Jobs start in order. One that has started
   // continues if its caller is cancelled, so it must own all that it uses.

@@ -12,6 +12,8 @@ tests:
       - { series: 'cirruskv_node_healthy{instance="a"}', values: 1x9 0 1x19 }
       - { series: 'cirruskv_node_generation{instance="a"}', values: 2x9 3x20 }
       - { series: 'cirruskv_coordinator_can_vote{instance="a"}', values: 1x30 }
+      - { series: 'cirruskv_backup_lag_seconds{instance="a"}', values: 1x9 70 1x19 }
+      - { series: 'cirruskv_backup_window_open{instance="a"}', values: 0x3 1x26 }
       - { series: 'cirruskv_node_disk_available_bytes{instance="a"}', values: 50x30 }
       - { series: 'cirruskv_node_disk_capacity_bytes{instance="a"}', values: 100x30 }
       - { series: 'cirruskv_rate_limiter_limited_team_count{instance="a"}', values: 0x30 }
@@ -104,10 +106,12 @@ tests:
         values: 95x30
       - series: 'cirruskv_tenant_storage_quota_bytes{tenant="shop"}'
         values: 100x30
+      - { series: 'cirruskv_backup_lag_seconds{instance="b"}', values: 0+60x30 }
+      - { series: 'cirruskv_backup_window_open{instance="b"}', values: 0x30 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 15 }]
+        exp_samples: [{ labels: "{}", value: 17 }]
 
   - name: a cluster without a controller is unavailable
     interval: 1m

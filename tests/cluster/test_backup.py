@@ -2,92 +2,20 @@
 
 import datetime
 import json
-import random
-import re
-import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from backup_support import (
+    ModeledTenant,
+    get_backup_status,
+    get_commit_version,
+    get_refusal,
+    list_tenants,
+    parse_version,
+    read_rows,
+    run_writers,
+)
 from harness import get_error_output, run_cirruskv, wait_until
-
-KEY_COUNT = 300
-
-
-class ModeledTenant:
-    """Commits random transactions through the shell, and knows the rows of every version."""
-
-    def __init__(self, cluster, name):
-        self.cluster = cluster
-        self.name = name
-        self.random = random.Random(name)
-        self.commits = {}
-        cluster.run("tenant", "create", name)
-
-    def draw_command(self):
-        index = self.random.randrange(KEY_COUNT)
-        key = f"key{index:04}"
-        commands = [
-            ("add", f"{key}/counter", self.random.randrange(1000)),
-            ("set", key, self.random.randbytes(200).hex()),
-            ("clear", key),
-            ("clearrange", key, f"key{index + 5:04}"),
-        ]
-        return self.random.choices(commands, weights=[60, 30, 9, 1])[0]
-
-    def commit_transactions(self, count):
-        transactions = [[self.draw_command() for _ in range(5)] for _ in range(count)]
-        script = "".join(
-            " ".join(map(str, command)) + "\n"
-            for commands in transactions
-            for command in [("begin",), *commands, ("commit",)]
-        )
-        result = self.cluster.run("shell", "--tenant", self.name, input=script, check=False)
-        # The shell stops at the first failed commit, which a recovery may have aborted.
-        assert "unknown" not in result.stderr and "timed_out" not in result.stderr, result.stderr
-        versions = map(int, re.findall(r"committed at version (\d+)", result.stdout))
-        self.commits.update(zip(versions, transactions, strict=False))
-
-    def commit_until(self, stop_event):
-        while not stop_event.is_set():
-            self.commit_transactions(50)
-
-    def compute_rows(self, version):
-        rows = {}
-        for commit_version, commands in self.commits.items():
-            for operation, key, *operands in commands if commit_version <= version else []:
-                if operation == "add":
-                    total = int.from_bytes(rows.get(key, b""), "little") + operands[0]
-                    rows[key] = total.to_bytes(8, "little")
-                elif operation == "set":
-                    rows[key] = operands[0].encode()
-                elif operation == "clear":
-                    rows.pop(key, None)
-                else:
-                    rows = {name: rows[name] for name in rows if not key <= name < operands[0]}
-        return rows
-
-
-def read_rows(cluster, tenant):
-    output = cluster.run("shell", "--tenant", tenant, input="getrange a z 100000").stdout
-    rows = {}
-    for line in output.splitlines():
-        key, value = line.split(" ", 1)
-        unquoted = value[1:-1] if value.startswith('"') else value
-        rows[key] = unquoted.encode().decode("unicode_escape").encode("latin-1")
-    return rows
-
-
-def get_backup_status(cluster):
-    return json.loads(cluster.run("backup", "status", "--json").stdout)
-
-
-def list_tenants(cluster):
-    return cluster.run("tenant", "list").stdout.split()
-
-
-def get_refusal(cluster, *arguments):
-    return get_error_output(*arguments, env=cluster.get_environment())
 
 
 @pytest.fixture
@@ -103,19 +31,12 @@ def url(directory):
 def test_restores_equal_the_model_through_process_failures(cluster, url):
     tenants = [ModeledTenant(cluster, name) for name in ("shop", "billing")]
     cluster.run("backup", "start", url)
-    stop_event = threading.Event()
-    with ThreadPoolExecutor() as executor:
-        writers = [executor.submit(tenant.commit_until, stop_event) for tenant in tenants]
-        try:
-            for role in ("distributor", "log", "sequencer", "storage", "controller"):
-                time.sleep(1.5)
-                cluster.kill_nodes(wait_until(lambda role=role: cluster.find_nodes(role), role)[0])
-                time.sleep(1.5)
-                cluster.start()
-        finally:
-            stop_event.set()
-        for writer in writers:
-            writer.result()
+    with run_writers(*tenants):
+        for role in ("distributor", "log", "sequencer", "storage", "controller"):
+            time.sleep(1.5)
+            cluster.kill_nodes(wait_until(lambda role=role: cluster.find_nodes(role), role)[0])
+            time.sleep(1.5)
+            cluster.start()
 
     for tenant in tenants:
         versions = [*tenant.random.sample(sorted(tenant.commits), 3), max(tenant.commits)]
@@ -168,7 +89,7 @@ def test_start_and_stop_can_be_repeated_and_stop_includes_earlier_commits(small_
 def test_bad_input_and_damage_are_named_and_leave_no_tenant(small_cluster, directory, url):
     ModeledTenant(small_cluster, "shop").commit_transactions(100)
     (directory.parent.parent / "file").touch()
-    for bad_url in ("backups", "file://backups", "s3://bucket/prefix"):
+    for bad_url in ("backups", "file://backups", "ftp://host/path"):
         assert "file:///DIRECTORY" in get_refusal(small_cluster, "backup", "start", bad_url)
     below_file = f"file://{directory.parent.parent}/file/backup"
     assert "Not a directory" in get_refusal(small_cluster, "backup", "start", below_file)
@@ -223,7 +144,91 @@ def test_only_an_administrator_can_back_up_or_restore(make_cluster, directory, u
 
     cluster.run("backup", "start", url)
     restore = ("restore", url, "--tenant", "shop", "--as", "copy")
-    for command in [("backup", "stop"), ("backup", "status"), restore]:
+    for command in [
+        ("backup", "stop"),
+        ("backup", "status"),
+        restore,
+        ("advance-version", 2**50),
+        ("tenant", "clone", "shop", "clone"),
+        ("tenant", "export", "shop", url + "-export"),
+        ("tenant", "lock", "shop"),
+        ("tenant", "delete", "--force", "shop"),
+    ]:
         assert "permission_denied" in get_refusal(cluster, *command, *credential)
     cluster.run(*restore)
     assert list_tenants(cluster) == ["copy", "default", "shop"]
+
+
+def test_all_tenants_are_restored_into_an_empty_cluster_of_another_size(make_cluster, url):
+    source = make_cluster("--combined-nodes", 3)
+    source.run("advance-version", 2**55)
+    tenants = [ModeledTenant(source, name) for name in ("shop", "billing")]
+    source.run("tenant", "create", *(f"idle-{index}" for index in range(1500)))
+    source.run("shell", input="set key value")
+    source.run("tenant", "quota", "shop", "--storage", "5MB")
+    source.run("tenant", "default-quota", "--reads-per-second", 700)
+    source.run("tenant", "lock", "idle-7")
+    with run_writers(*tenants):
+        source.run("backup", "start", url)
+    assert source.find_nodes("backup") == source.find_nodes("distributor")
+    assert "needs an empty cluster" in get_refusal(source, "restore", url)
+    source.run("backup", "stop")
+
+    def describe_tenants(cluster):
+        rows = json.loads(cluster.run("tenant", "list", "--json").stdout)
+        return [row | {"id": None} for row in rows], cluster.run("tenant", "default-quota").stdout
+
+    expected_description = describe_tenants(source)
+    source.stop()
+    target = make_cluster("--storage-nodes", 6)
+    version = parse_version(target.run("restore", url))
+    assert describe_tenants(target) == expected_description
+    assert read_rows(target, "default") == {"key": b"value"}
+    for tenant in tenants:
+        assert read_rows(target, tenant.name) == tenant.compute_rows(max(tenant.commits))
+    assert get_commit_version(target, "shop") > version > 2**55
+
+
+def test_advanced_version_survives_a_restart_and_is_bounded(small_cluster):
+    for version in (-1, 2**62 + 1):
+        assert str(version) in get_refusal(small_cluster, "advance-version", "--", version)
+    small_cluster.run("advance-version", 2**62)
+    small_cluster.run("advance-version", 5)
+    assert get_commit_version(small_cluster, "default") > 2**62
+    small_cluster.kill_nodes(*small_cluster.get_node_names())
+    small_cluster.start()
+    small_cluster.run("tenant", "create", "shop")
+    assert get_commit_version(small_cluster, "shop") > 2**62
+
+
+def test_encrypted_backup_needs_its_key_and_hides_keys_and_names(
+    small_cluster, directory, url, tmp_path
+):
+    key = "0123456789abcdef" * 4
+    key_files = {"key": key, "saved": f"\ufeff{key}\r\n", "wrong": key[::-1], "short": "secret"}
+    for name, content in key_files.items():
+        (tmp_path / name).write_text(content)
+    tenant = ModeledTenant(small_cluster, "confidential")
+    tenant.commit_transactions(20)
+    small_cluster.run("backup", "start", url, "--key-file", tmp_path / "key")
+    tenant.commit_transactions(20)
+    assert get_backup_status(small_cluster)["encrypted"]
+    small_cluster.run("backup", "stop")
+    content = b"".join(path.read_bytes() for path in directory.rglob("*") if path.is_file())
+    assert b"confidential" not in content and b"key0" not in content
+
+    restore = ("restore", url, "--tenant", "confidential", "--as", "copy")
+    for arguments, expected_message in [
+        ((), "pass its key with --key-file"),
+        (("--key-file", tmp_path / "wrong"), "another key"),
+        (("--key-file", tmp_path / "short"), "24 to 4096 bytes"),
+        (("--key-file", "/dev/zero"), "24 to 4096 bytes"),
+        (("--key-file", tmp_path / "absent"), "No such file"),
+    ]:
+        assert expected_message in get_refusal(small_cluster, *restore, *arguments)
+        assert expected_message in get_refusal(small_cluster, "backup", "start", url, *arguments)
+        assert expected_message in get_error_output("backup", "verify", url, *arguments)
+    assert list_tenants(small_cluster) == ["confidential", "default"]
+    run_cirruskv("backup", "verify", url, "--key-file", tmp_path / "saved")
+    small_cluster.run(*restore, "--key-file", tmp_path / "saved")
+    assert read_rows(small_cluster, "copy") == tenant.compute_rows(max(tenant.commits))

@@ -77,12 +77,12 @@ Status WriteBuffer::add_mutation(MutationView mutation, Version read_version) {
   const bool is_conflict_skipped = std::exchange(is_next_conflict_skipped_, false) &&
                                    mutation.type != MutationType::set_versionstamped_key;
   if (mutation.type == MutationType::clear_range) {
-    CIRRUS_RETURN_IF_ERROR(check_user_bound(mutation.value, kUserKeyEnd));
+    CIRRUS_RETURN_IF_ERROR(check_user_bound(mutation.value, writable_end_));
     mutation = {mutation.type, truncate_bound(mutation.key), truncate_bound(mutation.value)};
     if (mutation.key == mutation.value) return {};
   } else if (mutation.key == kMetadataVersionKey && mutation.type != MutationType::clear) {
     CIRRUS_RETURN_IF_ERROR(check_metadata_version_write(mutation));
-  } else if (mutation.key >= kUserKeyEnd) {
+  } else if (mutation.key >= writable_end_) {
     return make_reserved_key_error(mutation.key);
   } else if (mutation.type == MutationType::clear && mutation.key.size() > kMaxKeyBytes) {
     return {};

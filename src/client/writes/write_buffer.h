@@ -30,6 +30,7 @@ class WriteBuffer {
   // Validates and appends. `read_version` is 0 while unknown.
   Status add_mutation(MutationView mutation, Version read_version);
   void skip_next_write_conflict() { is_next_conflict_skipped_ = true; }
+  void enable_system_key_writes() { writable_end_ = kRelativeKeyEnd; }
 
   // Leaves out the keys whose value `writes` determines. `writes` may be null.
   void add_read_conflict(BytesView begin, BytesView end, const WriteIndex* writes);
@@ -63,6 +64,7 @@ class WriteBuffer {
 
   MutationList* spare_mutations_;
   CommitRequest request_;
+  BytesView writable_end_ = kUserKeyEnd;
   bool is_next_conflict_skipped_ = false;
   std::shared_ptr<WriteIndex> index_;
   size_t indexed_byte_count_ = 0;

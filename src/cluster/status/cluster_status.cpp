@@ -242,7 +242,9 @@ class StatusCollector {
 
 bool is_role_active(const ClusterStatus& status, const NodeReport& report, const RoleHealth& role) {
   if (role.kind == RoleKind::storage) return report.storage && report.storage->team != kNoTeam;
-  if (role.kind == RoleKind::controller) return true;
+  // No view lists these roles.
+  using enum RoleKind;
+  if (role.kind == controller || role.kind == backup || role.kind == tenant_copy) return true;
   if (!status.view) return !role.failure;
   return std::ranges::any_of(list_duties(*status.view), [&](const NodeDuty& duty) {
     return duty.is_current && duty.kind == role.kind && duty.node.id == report.node.id;

@@ -38,7 +38,7 @@ Task<> MetadataFollower::follow_streams() {
 
 FormerMetadata MetadataFollower::get_last_known_metadata() const {
   if (metadata_.get_teams().empty()) return former_metadata_;
-  FormerMetadata known{.position = position_.get(), .backup = metadata_.get_backup()};
+  FormerMetadata known{.position = position_.get()};
   for (const auto& [name, id] : metadata_.get_tenant_names()) {
     known.tenants.push_back(*metadata_.find_tenant(id));
   }

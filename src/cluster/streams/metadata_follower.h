@@ -12,11 +12,10 @@ class StreamCursor;
 struct KnownTenants;
 struct ListKnownTenantsRequest;
 
-// The tenants and the backup of metadata that a recovery has lost.
+// The tenants of metadata that a recovery has lost.
 struct FormerMetadata {
   Version position = 0;
   std::vector<TenantInfo> tenants;
-  std::optional<BackupConfiguration> backup;
 };
 
 // Keeps the committed metadata in memory, by following the metadata streams. Every node runs one,

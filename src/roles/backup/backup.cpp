@@ -1,6 +1,7 @@
 #include "roles/backup/backup.h"
 
 #include "roles/backup/manager.h"
+#include "roles/backup/tenant_copier.h"
 #include "roles/backup/worker.h"
 #include "runtime/combinators.h"
 
@@ -14,34 +15,37 @@ class Host final : public BackupHost {
       : context_(context),
         options_(options),
         worker_(context, options),
+        copier_(context, options),
         service_(context.transport, kBackupService),
         tasks_(context.runtime.get_scheduler()) {
     worker_.add_handlers(service_);
     service_.add_handler(this, &Host::handle_get_progress);
-    tasks_.spawn(follow_changes(context.views));
-    tasks_.spawn(follow_changes(context.metadata));
+    service_.add_handler(&copier_, &TenantCopier::handle_copy_tenant);
+    tasks_.spawn(follow_views());
   }
 
-  const Role* find_manager() const override { return manager_.get(); }
+  std::vector<const Role*> get_roles() const override {
+    std::vector<const Role*> roles;
+    if (manager_ != nullptr) roles.push_back(manager_.get());
+    if (copier_.find_retained_version().has_value()) roles.push_back(&copier_);
+    return roles;
+  }
 
  private:
-  template <typename Source>
-  Task<> follow_changes(Source& source) {
-    for (;; co_await source.wait_for_change()) update_manager();
+  Task<> follow_views() {
+    for (;; co_await context_.views.wait_for_change()) update_manager();
   }
 
   void update_manager() {
     const std::shared_ptr<const ClusterView>& view = context_.views.get();
-    const std::optional<BackupConfiguration>& configuration =
-        context_.metadata.get_metadata().get_backup();
-    if (!configuration.has_value() || view == nullptr || !view->distributor.has_value() ||
-        view->distributor->node.id != context_.node.id) {
-      manager_.reset();
-    } else if (manager_ == nullptr || manager_->get_configuration() != *configuration) {
-      context_.runtime.log(Severity::info, "backup_manager_started", "{}",
-                           configuration->destination.url);
-      manager_ = std::make_unique<Manager>(context_, options_, *configuration);
+    if (view == nullptr || !view->state.configuration.backup.has_value() ||
+        !view->distributor.has_value() || view->distributor->node.id != context_.node.id) {
+      return manager_.reset();
     }
+    const BackupConfiguration& configuration = *view->state.configuration.backup;
+    if (manager_ != nullptr && manager_->get_configuration() == configuration) return;
+    context_.runtime.log(Severity::info, "backup_manager_started", "{}", configuration.get_url());
+    manager_ = std::make_unique<Manager>(context_, options_, configuration);
   }
 
   Result<BackupProgress> handle_get_progress(const BackupProgressRequest& /*request*/) {
@@ -53,6 +57,7 @@ class Host final : public BackupHost {
   RoleContext context_;
   const BackupOptions& options_;
   Worker worker_;
+  TenantCopier copier_;
   std::unique_ptr<Manager> manager_;
   rpc::Service service_;
   TaskGroup tasks_;

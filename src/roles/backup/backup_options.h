@@ -18,6 +18,8 @@ struct BackupOptions {
   size_t streams_per_task = 16;
   // A snapshot pass runs one task for each team, up to this count.
   size_t max_snapshot_task_count = 32;
+  // A step of a clone or an export returns about this much of rows, and as much of mutations.
+  size_t tenant_copy_step_bytes = 2 * kMebibyte;
 
   // A snapshot pass begins once the mutations since the last one exceed its size, so that a restore
   // reads at most about twice the data. The time between passes stays within these bounds.

@@ -1,8 +1,8 @@
 #include "roles/backup/chain_writer.h"
 
+#include "backup/chain_rules.h"
+#include "backup/history_check.h"
 #include "base/probe.h"
-#include "roles/backup/chain_rules.h"
-#include "roles/backup/history_check.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::backup {
@@ -38,12 +38,14 @@ Task<Result<Manifest>> ChainWriter::build_first_manifest() {
   unused_deltas_.clear();
   MetadataFollower& follower = context_.role.metadata;
   while (true) {
-    // A read version of this generation follows any lossy recovery, and its replacement of rows.
+    // The chain resumes after any lossy recovery, and its replacement of rows.
     const GenerationId generation = get_view().get_generation().id;
     const TimeSample sample = co_await context_.sampler.wait_for_next_sample();
     co_await follower.wait_for_position(sample.version, context_.options.manifest_interval + 1s);
     if (get_view().get_generation().id != generation || follower.get_position() < sample.version ||
-        sample.version < get_view().get_generation().start_version) {
+        sample.version < get_view().get_generation().start_version ||
+        follower.get_metadata().get_teams().empty() ||
+        follower.get_metadata().is_salvage_pending(get_view().state.history)) {
       continue;
     }
     Manifest manifest = restart_chain(context_.manifest, follower.get_position(), sample,
@@ -154,17 +156,19 @@ Task<Status> ChainWriter::write_catalog(Manifest& manifest) {
   const Metadata metadata = follower.get_metadata();
   DataObjectBuilder builder;
   builder.add_block(kNoTenant, serialize(make_catalog(metadata, version)));
-  Result<DataObject> catalog = co_await builder.write_object(
-      repository_.get_store(),
-      draw_data_name(manifest.sequence, "catalog", context_.role.runtime.get_random()));
+  Result<DataObject> catalog =
+      co_await builder.write_object(repository_, manifest.sequence, "catalog");
   CIRRUS_CO_RETURN_IF_ERROR(catalog);
-  begin_pass(manifest, metadata, *std::move(catalog), version,
-             context_.options.max_snapshot_task_count);
+  begin_pass(manifest, divide_shards(metadata, context_.options.max_snapshot_task_count),
+             *std::move(catalog), version);
   co_return Status();
 }
 
 Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
-  if (is_pass_due(manifest, context_.options, context_.configuration.retention)) {
+  // Retention can delete only what precedes a pass.
+  if (is_pass_due(
+          manifest, context_.options.min_snapshot_interval,
+          std::min(context_.options.max_snapshot_interval, context_.configuration.retention))) {
     const Status status = co_await write_catalog(manifest);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }

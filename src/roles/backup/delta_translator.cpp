@@ -1,13 +1,6 @@
 #include "roles/backup/delta_translator.h"
 
 namespace cirrus::backup {
-namespace {
-
-CatalogTenant convert_tenant(const TenantInfo& tenant) {
-  return {tenant.id, tenant.name, tenant.quota};
-}
-
-}  // namespace
 
 StreamLayout describe_streams(const Metadata& metadata) {
   StreamLayout layout;

@@ -1,31 +1,11 @@
 #include "roles/backup/page_copy.h"
 
-#include "backup/repository.h"
-#include "protocol/shard_messages.h"
-
 namespace cirrus::backup {
 namespace {
 
 constexpr Duration kPageTimeout = 3s;
 // A task ends after this many manifest intervals, so that its pages arrive within kMaxPageDelay.
 constexpr int kTaskIntervalCount = 4;
-
-// Tries each member of the owning team, beginning at `replica_index`, which a failure advances.
-Task<Result<FetchPageReply>> fetch_page(RoleContext context, FetchPageRequest request,
-                                        uint32_t& replica_index) {
-  const Metadata& metadata = context.metadata.get_metadata();
-  const TeamId team = metadata.get_shards().find(request.range.begin).value.owner;
-  const std::vector<rpc::Endpoint> replicas = metadata.get_ready_replicas(team);
-  std::string cause = "it has no ready member";
-  for (size_t attempt = 0; attempt < replicas.size(); ++attempt, ++replica_index) {
-    auto call = context.transport.call(replicas[replica_index % replicas.size()], request);
-    Result<FetchPageReply> page = co_await call.get_result(kPageTimeout);
-    if (page.is_ok()) co_return page;
-    cause = page.get_error().to_string();
-  }
-  co_return make_error(ErrorCode::unavailable, "team {} does not serve key {}: {}", team,
-                       escape_bytes(request.range.begin), cause);
-}
 
 void add_rows(const KeyValueList& rows, DataObjectBuilder& builder) {
   KeyValueList block;
@@ -47,8 +27,24 @@ Bytes skip_outcome_bucket(const Bytes& key, const Bytes& end_key) {
 
 }  // namespace
 
+Task<Result<FetchPageReply>> fetch_page(RoleContext context, FetchPageRequest request,
+                                        uint32_t& replica_index) {
+  const Metadata& metadata = context.metadata.get_metadata();
+  const TeamId team = metadata.get_shards().find(request.range.begin).value.owner;
+  const std::vector<rpc::Endpoint> replicas = metadata.get_ready_replicas(team);
+  std::string cause = "it has no ready member";
+  for (size_t attempt = 0; attempt < replicas.size(); ++attempt, ++replica_index) {
+    auto call = context.transport.call(replicas[replica_index % replicas.size()], request);
+    Result<FetchPageReply> page = co_await call.get_result(kPageTimeout);
+    if (page.is_ok()) co_return page;
+    cause = page.get_error().to_string();
+  }
+  co_return make_error(ErrorCode::unavailable, "team {} does not serve key {}: {}", team,
+                       escape_bytes(request.range.begin), cause);
+}
+
 Task<Result<PageObject>> copy_pages(RoleContext context, const BackupOptions& options,
-                                    ObjectStore& store, CopyPagesRequest request) {
+                                    const Repository& repository, CopyPagesRequest request) {
   const KeyRange& range = request.range;
   if (range.is_empty() || range.end > kAbsoluteKeyEnd) {
     co_return make_error(ErrorCode::invalid_argument, "{} has no absolute keys", range.to_string());
@@ -75,8 +71,8 @@ Task<Result<PageObject>> copy_pages(RoleContext context, const BackupOptions& op
            runtime.get_time() < deadline);
 
   builder.add_block(kNoTenant, serialize(table));
-  Result<DataObject> object = co_await builder.write_object(
-      store, draw_data_name(request.context.sequence, "pages", runtime.get_random()));
+  Result<DataObject> object =
+      co_await builder.write_object(repository, request.context.sequence, "pages");
   CIRRUS_CO_RETURN_IF_ERROR(object);
   result.object = *std::move(object);
   co_return result;

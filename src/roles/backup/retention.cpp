@@ -1,7 +1,7 @@
 #include "roles/backup/retention.h"
 
+#include "backup/chain_rules.h"
 #include "base/probe.h"
-#include "roles/backup/chain_rules.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::backup {

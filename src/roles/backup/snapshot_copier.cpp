@@ -1,8 +1,8 @@
 #include "roles/backup/snapshot_copier.h"
 
+#include "backup/chain_rules.h"
 #include "base/backoff.h"
 #include "base/probe.h"
-#include "roles/backup/chain_rules.h"
 
 namespace cirrus::backup {
 namespace {

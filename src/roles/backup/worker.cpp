@@ -1,17 +1,14 @@
 #include "roles/backup/worker.h"
 
-#include "cluster/streams/stream_cursor.h"
-#include "roles/backup/history_check.h"
+#include "backup/history_check.h"
 #include "roles/backup/mutation_collector.h"
 #include "roles/backup/page_copy.h"
-#include "runtime/combinators.h"
+#include "roles/backup/stream_span_reader.h"
 
 namespace cirrus::backup {
 namespace {
 
 constexpr Duration kQueueTimeout = 20s;
-// Above the time that a cursor needs to try every replica several times.
-constexpr Duration kStreamTimeout = 5s;
 
 }  // namespace
 
@@ -52,7 +49,7 @@ Task<Result<PageObject>> Worker::handle_copy_pages(CopyPagesRequest request) {
   Semaphore::Permit permit(page_permits_, 1);
   const Result<Repository> repository = co_await begin_task(permit, request.context.destination);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
-  co_return co_await copy_pages(context_, options_, repository->get_store(), std::move(request));
+  co_return co_await copy_pages(context_, options_, *repository, std::move(request));
 }
 
 Task<Result<CopyMutationsReply>> Worker::handle_copy_mutations(CopyMutationsRequest request) {
@@ -81,30 +78,19 @@ Task<Result<CopyMutationsReply>> Worker::handle_copy_mutations(CopyMutationsRequ
 
 Task<Status> Worker::copy_stream(MutationTask& task, const StreamAssignment& stream) {
   const Version end_version = task.request.end_version;
-  Version position = task.request.begin_version;
-  StreamCursor cursor(context_.transport, context_.views, stream.team, position,
-                      {.is_committed_only = true, .local_node = context_.node.id});
+  StreamSpanReader reader(context_, stream.team, task.request.begin_version);
   MutationCollector collector(stream.changes, options_.page_bytes, task.builder);
-  while (position < end_version) {
-    const std::optional<Result<CursorBatch>> next =
-        co_await run_with_timeout(cursor.read_next(), kStreamTimeout);
-    if (!next.has_value()) {
-      co_return make_error(ErrorCode::unavailable, "no log serves stream {} after version {}",
-                           stream.team, position);
-    }
-    CIRRUS_CO_RETURN_IF_ERROR(*next);
-    for (const StreamEntry& entry : (*next)->batch.entries) {
-      if (entry.version > end_version) break;
+  while (reader.get_position() < end_version) {
+    const Result<std::vector<StreamEntry>> entries = co_await reader.read_entries(end_version);
+    CIRRUS_CO_RETURN_IF_ERROR(entries);
+    for (const StreamEntry& entry : *entries) {
       CIRRUS_CO_RETURN_IF_ERROR(collector.add_entry(entry.version, entry.payload));
     }
-    position = (*next)->batch.end_version;
     if (task.builder.get_byte_size() + collector.get_buffered_bytes() >= options_.object_bytes) {
       collector.flush_blocks();
       const Status status = co_await write_mutation_object(task);
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
-    // Other roles share the event loop.
-    co_await wait_for_phase(TurnPhase::next_turn);
   }
   collector.flush_blocks();
   co_return Status();
@@ -113,8 +99,7 @@ Task<Status> Worker::copy_stream(MutationTask& task, const StreamAssignment& str
 Task<Status> Worker::write_mutation_object(MutationTask& task) {
   if (task.builder.is_empty()) co_return Status();
   Result<DataObject> object = co_await task.builder.write_object(
-      task.repository.get_store(),
-      draw_data_name(task.request.context.sequence, "mutations", context_.runtime.get_random()));
+      task.repository, task.request.context.sequence, "mutations");
   CIRRUS_CO_RETURN_IF_ERROR(object);
   task.reply.objects.push_back(*std::move(object));
   co_return Status();

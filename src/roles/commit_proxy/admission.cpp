@@ -44,6 +44,11 @@ Status Admission::check_permission(const CommitRequest& request,
     return make_error(ErrorCode::tenant_locked, "tenant \"{}\" is being deleted",
                       escape_bytes(tenant->name));
   }
+  if (tenant->is_read_only()) {
+    return make_error(ErrorCode::tenant_read_only,
+                      "tenant \"{}\" is locked; `cirruskv tenant unlock` permits commits again",
+                      escape_bytes(tenant->name));
+  }
   CIRRUS_RETURN_IF_ERROR(check_suspension(request));
   if (summary.can_grow) {
     CIRRUS_RETURN_IF_ERROR(check_storage_quota(*tenant, summary));

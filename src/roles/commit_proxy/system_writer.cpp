@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "protocol/outcome_record.h"
-#include "protocol/staging_tenant.h"
 
 namespace cirrus::commit_proxy {
 namespace {
@@ -17,14 +16,12 @@ Duration compute_write_duration(size_t byte_count, size_t bytes_per_second) {
 
 void apply_and_write_delta(const DeltaGrant& event, Metadata& metadata, RecordBuilder& record) {
   record.add_payload(kMetadataDeltaStream, serialize(MetadataStreamEntry{event.delta}));
-  // An empty tenant may still have reserved keys, such as its metadata version. A staging tenant
-  // need not be empty.
+  // An empty tenant may still have reserved keys, such as its metadata version.
   std::vector<std::pair<TenantId, BytesView>> first_cleared_keys;
   for (const MetadataChange& change : event.delta.changes) {
     if (const auto* removal = std::get_if<RemoveTenant>(&change)) {
-      const TenantInfo* tenant = metadata.find_tenant(removal->tenant);
-      const bool is_staging = tenant != nullptr && is_staging_name(tenant->name);
-      first_cleared_keys.emplace_back(removal->tenant, is_staging ? BytesView() : kUserKeyEnd);
+      first_cleared_keys.emplace_back(removal->tenant,
+                                      removal->clears_rows ? BytesView() : kUserKeyEnd);
     }
   }
   std::vector<AddressedControl> controls;

@@ -20,22 +20,26 @@ bool can_logs_grow(const NodeReport& report, uint64_t max_log_bytes) {
 
 }  // namespace
 
-BackupHold::BackupHold(const Metadata& metadata, const NodeRegistry& registry)
+BackupHold::BackupHold(bool has_backup, const NodeRegistry& registry)
     : generation_hold_span_(registry.get_options().backup_generation_hold_timeout / 1s *
                             kVersionsPerSecond) {
-  if (!metadata.get_backup().has_value()) return;
-  // Until a manager reports, nothing more is trimmed. During a move there may be two.
-  std::optional<Version> reported_version;
+  std::optional<Version> backup_version;
+  Version copy_version = retained_version_;
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record)) continue;
     if (!can_logs_grow(record.report, registry.get_options().max_backup_hold_bytes)) return;
     for (const RoleHealth& role : record.report.roles) {
-      if (role.kind != RoleKind::backup) continue;
-      reported_version =
-          std::min(role.retained_version, reported_version.value_or(retained_version_));
+      if (role.kind == RoleKind::tenant_copy) {
+        copy_version = std::min(copy_version, role.retained_version);
+      } else if (role.kind == RoleKind::backup) {
+        backup_version =
+            std::min(role.retained_version, backup_version.value_or(retained_version_));
+      }
     }
   }
-  retained_version_ = reported_version.value_or(0);
+  // Until a manager reports, nothing more is trimmed. During a move there may be two.
+  retained_version_ =
+      has_backup ? std::min(copy_version, backup_version.value_or(0)) : copy_version;
 }
 
 Version BackupHold::get_retirement_limit(const std::vector<Generation>& generations,

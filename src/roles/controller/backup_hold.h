@@ -2,19 +2,18 @@
 
 #include <limits>
 
-#include "protocol/metadata.h"
 #include "roles/controller/node_registry.h"
 
 namespace cirrus::controller {
 
-// Keeps in the logs the versions that a backup has not stored yet.
+// Keeps in the logs the versions that a backup has not stored yet, or a copy of a tenant not read.
 //
 // Invariant: the hold ends before it could slow a commit, fill a disk, or block a repair or a
-// drain. The backup then finds its position trimmed, and begins a new window. So no correctness
+// drain. The reader then finds its position trimmed, and begins a new pass. So no correctness
 // depends on the hold.
 class BackupHold {
  public:
-  BackupHold(const Metadata& metadata, const NodeRegistry& registry);
+  BackupHold(bool has_backup, const NodeRegistry& registry);
 
   Version get_trim_limit() const { return retained_version_; }
 

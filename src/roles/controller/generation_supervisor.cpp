@@ -310,7 +310,8 @@ TrimPlan GenerationSupervisor::make_trim_plan() const {
     return {{Metadata()}, context_.registry};
   }
   return {{follower.get_metadata(), follower.get_position(), follower.get_snapshot_version()},
-          context_.registry};
+          context_.registry,
+          view_.state.configuration.backup.has_value()};
 }
 
 void GenerationSupervisor::trim_logs() {

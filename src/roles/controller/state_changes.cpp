@@ -59,6 +59,9 @@ void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration&
     if (const auto& count = request.*setting.requested) configuration.*setting.configured = *count;
   }
   if (request.maintenance.has_value()) configuration.maintenance = *request.maintenance;
+  configuration.min_version = std::max(configuration.min_version, request.min_version);
+  if (request.backup_change.has_value())
+    configuration.backup = request.backup_change->configuration;
   for (const NodeId node : request.nodes_to_undrain) std::erase(configuration.drained_nodes, node);
   mark_nodes_drained(request.nodes_to_drain, configuration);
   for (const DrainTarget& target : request.targets_to_undrain) {
@@ -70,6 +73,18 @@ void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration&
   if (revoked_ids.size() > kPublishedRevocationCount) {
     revoked_ids.erase(revoked_ids.begin(), revoked_ids.end() - kPublishedRevocationCount);
   }
+}
+
+Status check_backup_change(const BackupChange& change) {
+  constexpr size_t kMaxBackupConfigurationBytes = 32 * kKibibyte;
+  const std::optional<BackupConfiguration>& backup = change.configuration;
+  if (!backup ||
+      (backup->retention > 0s && serialize(*backup).size() <= kMaxBackupConfigurationBytes))
+    return {};
+  return make_error(
+      ErrorCode::invalid_argument,
+      "the retention must be positive, and the URL and the credentials may have {} bytes",
+      kMaxBackupConfigurationBytes);
 }
 
 // Adds the nodes of the request's targets. An undrained node ends each drain that covers it, which
@@ -250,7 +265,11 @@ Status check_configure_request(const ConfigureRequest& request,
                       "the request names {} credentials; the maximum is {}", revoked_count,
                       kMaxRevokedCredentialCount);
   }
-  return {};
+  if (request.min_version < 0 || request.min_version > kMaxAdvancedVersion) {
+    return make_error(ErrorCode::invalid_argument, "version {} is not from 0 to {}",
+                      request.min_version, kMaxAdvancedVersion);
+  }
+  return check_backup_change(request.backup_change.value_or(BackupChange()));
 }
 
 void apply_configure_request(const ConfigureRequest& request, ClusterConfiguration& configuration) {

@@ -26,8 +26,8 @@ Version compute_team_trim_version(const Team& team, const NodeRegistry& registry
 
 }  // namespace
 
-TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry)
-    : metadata_position_(committed.position), backup_hold_(committed.metadata, registry) {
+TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry, bool has_backup)
+    : metadata_position_(committed.position), backup_hold_(has_backup, registry) {
   streams_.push_back({kMetadataDeltaStream, committed.snapshot_version - 1});
   streams_.push_back({kMetadataSnapshotStream, committed.snapshot_version - 1});
   for (const auto& [id, team] : committed.metadata.get_teams()) {

@@ -18,7 +18,8 @@ struct MetadataPosition {
 // The version up to which no reader needs each stream. Released team members are no readers.
 class TrimPlan {
  public:
-  TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry);
+  TrimPlan(const MetadataPosition& committed, const NodeRegistry& registry,
+           bool has_backup = false);
 
   // Returns the trim version of each of the generation's log groups.
   std::vector<Version> get_trim_versions(const Generation& generation) const;

@@ -2,30 +2,14 @@
 
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/restore_changes.h"
+#include "roles/distributor/tenant_changes.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::distributor {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 2s;
-constexpr size_t kMaxUrlBytes = 4096;
-
-Result<Changes> plan_backup_change(const Metadata& metadata,
-                                   const ConfigureBackupRequest& request) {
-  const std::optional<BackupConfiguration>& configuration = request.configuration;
-  if (configuration.has_value() &&
-      (configuration->retention <= 0s || configuration->destination.url.size() > kMaxUrlBytes)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the retention must be positive, and the URL may have {} bytes",
-                      kMaxUrlBytes);
-  }
-  if (metadata.get_backup() == configuration) return Changes{};
-  if (metadata.get_backup_change_version() > request.read_version) {
-    return make_error(ErrorCode::not_committed, "the backup has changed after read_version {}",
-                      request.read_version);
-  }
-  return Changes{ConfigureBackup{configuration}};
-}
+constexpr Duration kRelayTimeout = 10s;
 
 }  // namespace
 
@@ -36,30 +20,41 @@ BackupService::BackupService(RoleContext context, MetadataEditor& editor)
 
 void BackupService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &BackupService::handle_get_status);
-  service.add_handler(this, &BackupService::handle_configure);
+  service.add_handler(this, &BackupService::handle_relay_configuration);
+  service.add_handler(this, &BackupService::handle_copy_tenant);
+  service.add_handler(this, &BackupService::handle_change_lock);
+  service.add_handler(this, &BackupService::handle_purge_tenants);
   service.add_handler(this, &BackupService::handle_begin_restore);
   service.add_handler(this, &BackupService::handle_renew_restore);
   service.add_handler(this, &BackupService::handle_publish_restore);
   service.add_handler(this, &BackupService::handle_abort_restore);
 }
 
-Task<Result<rpc::Empty>> BackupService::commit_edit(Edit edit) {
+Task<Status> BackupService::synchronize_metadata() {
   co_await editor_.synchronize();
   const Metadata& metadata = context_.metadata.get_metadata();
   if (metadata.get_teams().empty() ||
       metadata.is_salvage_pending(context_.views.get()->state.history)) {
     co_return make_error(ErrorCode::unavailable, "the storage teams are not ready");
   }
-  const Status status = co_await editor_.commit(std::move(edit));
+  co_return Status();
+}
+
+Task<Result<rpc::Empty>> BackupService::commit_edit(Edit edit) {
+  Status status = co_await synchronize_metadata();
+  if (status.is_ok()) status = co_await editor_.commit(std::move(edit));
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return rpc::Empty{};
 }
 
 Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest /*request*/) {
   const Version read_version = co_await editor_.synchronize();
-  BackupStatus status{.configuration = context_.metadata.get_metadata().get_backup(),
+  const ClusterState& state = context_.views.get()->state;
+  BackupStatus status{.configuration = state.configuration.backup,
                       .committed_version = read_version,
-                      .instance_id = context_.views.get()->state.instance_id};
+                      .instance_id = state.instance_id,
+                      .configuration_version = state.configuration.version,
+                      .restores = list_restores(context_.metadata.get_metadata())};
   if (!status.configuration.has_value()) co_return status;
   Result<BackupProgress> progress = co_await context_.transport.call(
       {context_.node.address, kBackupService}, BackupProgressRequest{});
@@ -68,9 +63,30 @@ Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest 
   co_return status;
 }
 
-Task<Result<rpc::Empty>> BackupService::handle_configure(ConfigureBackupRequest request) {
+Task<Result<rpc::Empty>> BackupService::handle_relay_configuration(
+    RelayConfigurationRequest relay) {
+  auto call = context_.transport.call({context_.views.get()->controller, kControllerService},
+                                      relay.request);
+  const Result<ClusterConfiguration> configuration = co_await call.get_result(kRelayTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(configuration);
+  co_return rpc::Empty{};
+}
+
+Task<Result<backup::TenantCopyStep>> BackupService::handle_copy_tenant(
+    backup::CopyTenantRequest request) {
+  const Status status = co_await synchronize_metadata();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await context_.transport.call({context_.node.address, kBackupService}, request);
+}
+
+Task<Result<rpc::Empty>> BackupService::handle_change_lock(ChangeTenantLockRequest request) {
   co_return co_await commit_edit(
-      [&](const Metadata& metadata) { return plan_backup_change(metadata, request); });
+      [&](const Metadata& metadata) { return plan_lock_change(metadata, request); });
+}
+
+Task<Result<rpc::Empty>> BackupService::handle_purge_tenants(PurgeTenantsRequest request) {
+  co_return co_await commit_edit(
+      [&](const Metadata& metadata) { return plan_tenant_purge(metadata, request); });
 }
 
 Task<Result<BeginRestoreReply>> BackupService::handle_begin_restore(BeginRestoreRequest request) {
@@ -114,20 +130,8 @@ Task<Result<rpc::Empty>> BackupService::handle_abort_restore(AbortRestoreRequest
 Task<> BackupService::maintain_periodically() {
   while (true) {
     co_await sleep_until_tick(context_.runtime, kMaintenanceInterval);
-    co_await resume_lost_backup();
     co_await expire_leases();
   }
-}
-
-// A lossy recovery may lose the configuration with the metadata, and must not end the backup.
-Task<> BackupService::resume_lost_backup() {
-  const auto configure_backup = [this](const Metadata& metadata) {
-    const std::optional<BackupConfiguration>& lost = context_.metadata.get_former_metadata().backup;
-    if (!lost.has_value() || metadata.get_backup_change_version() != 0) return Changes{};
-    return Changes{ConfigureBackup{lost}};
-  };
-  if (configure_backup(context_.metadata.get_metadata()).empty()) co_return;
-  static_cast<void>(co_await commit_edit(configure_backup));
 }
 
 Task<> BackupService::expire_leases() {

@@ -2,13 +2,14 @@
 
 #include <map>
 
+#include "backup/tenant_copy_messages.h"
 #include "protocol/backup_messages.h"
 #include "roles/distributor/metadata_editor.h"
 #include "rpc/service.h"
 
 namespace cirrus::distributor {
 
-// Makes the changes of the metadata that backups and restores need.
+// Serves the requests of BackupClient.
 class BackupService {
  public:
   BackupService(RoleContext context, MetadataEditor& editor);
@@ -18,15 +19,19 @@ class BackupService {
 
  private:
   Task<Result<BackupStatus>> handle_get_status(BackupStatusRequest request);
-  Task<Result<rpc::Empty>> handle_configure(ConfigureBackupRequest request);
+  Task<Result<rpc::Empty>> handle_relay_configuration(RelayConfigurationRequest relay);
+  Task<Result<backup::TenantCopyStep>> handle_copy_tenant(backup::CopyTenantRequest request);
+  Task<Result<rpc::Empty>> handle_change_lock(ChangeTenantLockRequest request);
+  Task<Result<rpc::Empty>> handle_purge_tenants(PurgeTenantsRequest request);
   Task<Result<BeginRestoreReply>> handle_begin_restore(BeginRestoreRequest request);
   Result<rpc::Empty> handle_renew_restore(const RenewRestoreRequest& request);
   Task<Result<rpc::Empty>> handle_publish_restore(PublishRestoreRequest request);
   Task<Result<rpc::Empty>> handle_abort_restore(AbortRestoreRequest request);
 
+  // Fails with unavailable while the tenants or their rows may change without a commit.
+  Task<Status> synchronize_metadata();
   Task<Result<rpc::Empty>> commit_edit(Edit edit);
   Task<> maintain_periodically();
-  Task<> resume_lost_backup();
   Task<> expire_leases();
 
   RoleContext context_;

@@ -11,7 +11,7 @@ Status check_name(const Bytes& name, HashSet<BytesView>& seen_names) {
 Status check_name_is_free(const Metadata& metadata, const Bytes& name) {
   if (metadata.find_tenant_by_name(name) == nullptr) return {};
   return make_error(ErrorCode::tenant_already_exists,
-                    "tenant '{}' exists already; pass another name with --as", escape_bytes(name));
+                    "tenant '{}' exists already; choose another name", escape_bytes(name));
 }
 
 }  // namespace
@@ -48,14 +48,15 @@ Result<Changes> plan_restore_publication(const Metadata& metadata,
   }
   Changes changes;
   HashSet<BytesView> seen_names;
-  for (const auto& [name, quota, id] : request.tenants) {
+  for (const auto& [name, quota, id, is_read_only] : request.tenants) {
     CIRRUS_RETURN_IF_ERROR(check_name(name, seen_names));
     CIRRUS_RETURN_IF_ERROR(check_name_is_free(metadata, name));
     const TenantInfo* tenant = metadata.find_tenant(id);
     if (tenant == nullptr || tenant->name != make_staging_name(request.restore, name)) {
       return make_expired_lease_error();
     }
-    changes.emplace_back(PutTenant{{.id = id, .name = name, .quota = quota}});
+    changes.emplace_back(PutTenant{
+        {.id = id, .name = name, .quota = quota, .lock_change_count = is_read_only ? 1U : 0U}});
   }
   return changes;
 }
@@ -68,7 +69,7 @@ Changes plan_restore_abort(const Metadata& metadata, RestoreId restore) {
        name != names.end() && name->first.starts_with(prefix) &&
        changes.size() < BeginRestoreRequest::kMaxNameCount;
        ++name) {
-    changes.emplace_back(RemoveTenant{name->second});
+    changes.emplace_back(RemoveTenant{name->second, /*clears_rows=*/true});
   }
   return changes;
 }

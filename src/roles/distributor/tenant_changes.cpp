@@ -113,4 +113,31 @@ Changes plan_tenant_locks(const Metadata& metadata, const std::vector<TenantId>&
   return changes;
 }
 
+Result<Changes> plan_lock_change(const Metadata& metadata, const ChangeTenantLockRequest& request) {
+  const TenantInfo* tenant = metadata.find_tenant(request.tenant);
+  if (tenant == nullptr) {
+    return make_error(ErrorCode::tenant_not_found, "tenant {:016x} has been deleted",
+                      request.tenant);
+  }
+  if (request.lock_change_count <= tenant->lock_change_count) return Changes{};
+  PutTenant change{*tenant};
+  if (++change.tenant.lock_change_count == request.lock_change_count)
+    return Changes{std::move(change)};
+  return make_error(ErrorCode::not_committed, "lock_change_count {} does not follow {}",
+                    request.lock_change_count, tenant->lock_change_count);
+}
+
+Result<Changes> plan_tenant_purge(const Metadata& metadata, const PurgeTenantsRequest& request) {
+  if (request.tenants.size() > PurgeTenantsRequest::kMaxTenantCount) {
+    return make_error(ErrorCode::invalid_argument, "the request has {} tenants; the limit is {}",
+                      request.tenants.size(), PurgeTenantsRequest::kMaxTenantCount);
+  }
+  Changes changes;
+  for (const TenantId id : std::set(request.tenants.begin(), request.tenants.end())) {
+    if (metadata.find_tenant(id) != nullptr)
+      changes.emplace_back(RemoveTenant{id, /*clears_rows=*/true});
+  }
+  return changes;
+}
+
 }  // namespace cirrus::distributor

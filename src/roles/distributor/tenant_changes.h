@@ -2,6 +2,7 @@
 
 // The decisions of tenant management, as functions of the metadata.
 
+#include "protocol/backup_messages.h"
 #include "protocol/tenant_messages.h"
 #include "roles/distributor/metadata_editor.h"
 
@@ -17,5 +18,8 @@ Result<Changes> plan_tenant_changes(const Metadata& metadata, const ChangeTenant
 // Returns the changes that set the lock of each existing tenant in `tenants` to `is_locked`.
 Changes plan_tenant_locks(const Metadata& metadata, const std::vector<TenantId>& tenants,
                           bool is_locked);
+
+Result<Changes> plan_lock_change(const Metadata& metadata, const ChangeTenantLockRequest& request);
+Result<Changes> plan_tenant_purge(const Metadata& metadata, const PurgeTenantsRequest& request);
 
 }  // namespace cirrus::distributor

@@ -12,7 +12,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "runtime/real/directory_object_store.h"
+#include "runtime/real/event_poller.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/standard_error.h"
 #include "runtime/real/tcp_network.h"
@@ -137,8 +137,10 @@ Instant RealRuntime::get_current_time() const {
 
 UnixTime RealRuntime::read_wall_clock() const { return read_clock(CLOCK_REALTIME); }
 
-Result<std::shared_ptr<ObjectStore>> RealRuntime::open_object_store(std::string_view url) {
-  return open_directory_object_store(url, poller_->get_mailbox(), get_random().draw_bits());
+Result<std::shared_ptr<ObjectStore>> RealRuntime::open_object_store(
+    const ObjectStoreLocation& location) {
+  CIRRUS_ASSERT(object_store_factory_ != nullptr, "set_object_store_factory() has not been called");
+  return object_store_factory_(location, poller_->get_mailbox(), get_random().draw_bits());
 }
 
 Task<> RealRuntime::run_in_worker(std::function<void()> job) {

@@ -11,8 +11,14 @@
 namespace cirrus {
 
 class EventPoller;
+class Mailbox;
 class StandardErrorWriter;
 class WorkerPool;
+
+// The real stores are in another layer, so that the client library does not need their libraries.
+using ObjectStoreFactory = Result<std::shared_ptr<ObjectStore>> (*)(const ObjectStoreLocation&,
+                                                                    std::shared_ptr<Mailbox>,
+                                                                    uint64_t seed);
 
 // The Runtime of an operating-system process: epoll, TCP sockets and threads for disk jobs. A
 // process may run several, each on its own thread. Log events go to stderr as JSON lines.
@@ -20,6 +26,9 @@ class RealRuntime final : public Runtime {
  public:
   RealRuntime();
   ~RealRuntime() override;
+
+  // Call it before open_object_store().
+  void set_object_store_factory(ObjectStoreFactory factory) { object_store_factory_ = factory; }
 
   // Creates the directory if needed and locks it. Fails with directory_in_use.
   Status open_data_directory(const std::string& path);
@@ -47,7 +56,8 @@ class RealRuntime final : public Runtime {
   Network& get_network() override { return *network_; }
   UnixTime read_wall_clock() const override;
   Disk& get_disk() override;
-  Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url) override;
+  Result<std::shared_ptr<ObjectStore>> open_object_store(
+      const ObjectStoreLocation& location) override;
   Task<> run_in_worker(std::function<void()> job) override;
   Duration get_suspended_time() const override;
   ProcessUsage get_usage() const override;
@@ -63,6 +73,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<WorkerPool> workers_;
+  ObjectStoreFactory object_store_factory_ = nullptr;
   bool is_running_ = false;
 };
 

@@ -1,6 +1,8 @@
 #include "simulator/checks/backup_checker.h"
 
 #include "restore/restore.h"
+#include "runtime/combinators.h"
+#include "simulator/checks/copy_checks.h"
 #include "simulator/world/simulated_object_store.h"
 
 namespace cirrus::simulator {
@@ -14,17 +16,13 @@ bool is_restorable(const BackupStatus& status, Version version) {
   });
 }
 
-Task<Status> clear_all_keys(Transaction& transaction) {
-  transaction.clear_range("", kUserKeyEnd);
-  co_return Status();
+bool is_store_error(const Error& error) {
+  using enum ErrorCode;
+  return error.code == io_error || error.code == timed_out || error.code == unavailable;
 }
 
-RestoreOptions draw_restore_options(Random& random) {
-  RestoreOptions options;
-  options.transaction_bytes = size_t{1} << random.draw_between(8, 18);
-  options.max_in_flight_bytes = size_t{1} << random.draw_between(12, 20);
-  options.mutation_buffer_bytes = size_t{1} << random.draw_between(13, 22);
-  return options;
+Task<> wait_for_first_write(const RestoreProgress& progress) {
+  while (progress.written_bytes == 0) co_await sleep_for(1ms);
 }
 
 }  // namespace
@@ -34,7 +32,8 @@ BackupChecker::BackupChecker(SimulatedCluster& cluster, Violations& violations)
       violations_(violations),
       random_(world_.get_random().draw_bits()),
       process_(world_.add_process("backup-checker")),
-      database_(cluster.open_database(process_)) {
+      database_(cluster.open_database(process_)),
+      store_(draw_store_access(random_, kUrl)) {
   process_.spawn(run_phases());
 }
 
@@ -64,6 +63,11 @@ Task<> BackupChecker::run_phases() {
   if (has_store_faults_) store_faults.spawn(inject_store_faults());
   while (!is_stopping_) {
     co_await restore_random_version(random_.draw_element(tenants_));
+    if (random_.draw_boolean(0.4)) {
+      ModeledTenant& tenant = random_.draw_element(tenants_);
+      violations_.add_if_error("tenant command",
+                               co_await check_random_tenant_command(database_, tenant, random_));
+    }
     const bool should_pause = random_.draw_boolean(0.05);
     if (should_pause) violations_.add_if_error("backup stop", co_await client_.stop_backup());
     co_await sleep_for(random_.draw_duration(0s, 6s));
@@ -95,6 +99,7 @@ Task<> BackupChecker::inject_store_faults() {
     co_await sleep_for(random_.draw_duration(0s, 15s));
     faults.max_latency = random_.draw_duration(1ms, 200ms);
     faults.error_probability = random_.draw_fraction() / 5;
+    faults.error_code = random_.draw_boolean(0.7) ? ErrorCode::unavailable : ErrorCode::io_error;
     faults.is_unresponsive = random_.draw_boolean(0.3);
     co_await sleep_for(random_.draw_duration(0s, 8s));
     faults = {};
@@ -105,8 +110,8 @@ Task<> BackupChecker::start_backup() {
   const Duration retention = random_.draw_boolean() ? 1h : random_.draw_duration(5s, 30s);
   Status status;
   do {
-    status = co_await client_.start_backup(kUrl, retention);
-  } while (status.has_error(ErrorCode::io_error) || status.has_error(ErrorCode::timed_out));
+    status = co_await client_.start_backup(store_, retention);
+  } while (!status.is_ok() && is_store_error(status.get_error()));
   violations_.add_if_error("backup start", status);
 }
 
@@ -136,29 +141,31 @@ Task<> BackupChecker::restore_random_version(ModeledTenant& tenant) {
 }
 
 Task<Status> BackupChecker::check_restore(ModeledTenant& tenant, Version version) {
-  const Bytes name = fmt::format("backup/copy{:016x}", random_.draw_bits());
+  const Bytes name = draw_copy_name(random_);
+  const RestoreRequest request{
+      store_, tenant.get_name(), name, {version}, draw_restore_options(random_)};
   RestoreProgress progress;
-  Status status = co_await restore_tenants(
-      database_, {kUrl, tenant.get_name(), name, {version}, draw_restore_options(random_)},
-      progress);
-  if (!status.is_ok()) co_return co_await check_failed_restore(name, version, status.get_error());
-
-  // The copy has any quota that a fault had given the original.
-  status = co_await database_.set_tenant_quota(name, {});
-  if (status.is_ok()) status = co_await tenant.compare_copy(database_, name, version);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
+  std::optional<Status> status;
+  if (random_.draw_boolean(0.3)) {
+    co_await race(store_result(restore_tenants(database_, request, progress), status),
+                  wait_for_first_write(progress));
+  }
+  if (!status.has_value()) {
+    status = co_await restore_tenants(database_, request, progress);
+    // The interrupted restore may have sent its publication already.
+    if (status->has_error(ErrorCode::tenant_already_exists)) status = Status();
+  }
+  if (!status->is_ok()) co_return co_await check_failed_restore(name, version, status->get_error());
   if (tenant.is_model_exact()) ++restore_count_;
-  co_return co_await delete_copy(name);
+  co_return co_await check_and_delete_copy(database_, tenant, name, version);
 }
 
 Task<Status> BackupChecker::check_failed_restore(Bytes name, Version version, Error error) {
-  const Result<TenantId> id = co_await database_.find_tenant_id(name);
-  if (!id.has_error(ErrorCode::tenant_not_found)) {
-    co_return make_error(ErrorCode::check_failed, "{} exists after {}", name, error.to_string());
-  }
+  const Status absence = co_await check_absence(database_, name, error);
+  CIRRUS_CO_RETURN_IF_ERROR(absence);
   using enum ErrorCode;
-  if (error.code == disk_full || error.code == commit_unknown_result_fatal) co_return Status();
-  if (has_store_faults_ && (error.code == io_error || error.code == timed_out)) co_return Status();
+  if (is_explained_by_faults(error) || (has_store_faults_ && is_store_error(error)))
+    co_return Status();
   // Retention may have removed the version before the restore began.
   co_await refresh_status();
   const bool is_expired = (error.code == not_restorable || error.code == file_not_found) &&
@@ -166,13 +173,29 @@ Task<Status> BackupChecker::check_failed_restore(Bytes name, Version version, Er
   co_return is_expired ? Status() : error;
 }
 
-Task<Status> BackupChecker::delete_copy(Bytes name) {
-  Status status;
-  do {
-    status = co_await run_transaction(database_, database_.open_tenant(name), clear_all_keys);
-  } while (status.has_error(ErrorCode::commit_unknown_result_fatal));
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return co_await database_.delete_tenant(std::move(name));
+void BackupChecker::check_restore_into_new_cluster() {
+  CIRRUS_ASSERT(is_finished_);
+  ClusterOptions options;
+  options.machines.resize(random_.draw_between(5, 6));
+  SimulatedCluster cluster(random_.draw_bits(), options);
+  cluster.get_world().get_object_store(kUrl)->get_objects() =
+      world_.get_object_store(kUrl)->get_objects();
+  RestoreProgress progress;
+  Database& database = cluster.get_database();
+  Status status = cluster.run(restore_tenants(database, {store_}, progress));
+  for (ModeledTenant& tenant : tenants_) {
+    if (status.is_ok()) status = cluster.run(database.set_tenant_quota(tenant.get_name(), {}));
+    if (status.is_ok())
+      status = cluster.run(tenant.compare_copy(database, tenant.get_name(), progress.version));
+  }
+  violations_.add_if_error("restore of all tenants", status);
+  if (!status.is_ok()) return;
+  BackupClient client(database);
+  const Version version = cluster.run(client.get_status())->committed_version;
+  const size_t tenant_count = cluster.run(database.list_tenants())->size();
+  if (version >= progress.version && tenant_count == progress.tenant_count) return;
+  violations_.add("restore of all tenants: {} of {} tenants at version {}, after version {}",
+                  tenant_count, progress.tenant_count, version, progress.version);
 }
 
 }  // namespace cirrus::simulator

@@ -10,7 +10,8 @@
 namespace cirrus::simulator {
 
 // Runs a backup to a store with faults, from a process that no other fault affects. It restores its
-// own tenants to random versions, and compares them with their models. It never runs the world.
+// own tenants to random versions, copies them, and compares the results with their models. It never
+// runs the cluster's world.
 class BackupChecker {
  public:
   BackupChecker(SimulatedCluster& cluster, Violations& violations);
@@ -20,6 +21,9 @@ class BackupChecker {
   void request_stop() { is_stopping_ = true; }
   bool is_finished() const { return is_finished_; }
   std::string describe_progress() const;
+
+  // Restores all tenants into an empty cluster in a world of its own. Requires: is_finished().
+  void check_restore_into_new_cluster();
 
   uint64_t get_restore_count() const { return restore_count_; }
 
@@ -31,13 +35,13 @@ class BackupChecker {
   Task<> restore_random_version(ModeledTenant& tenant);
   Task<Status> check_restore(ModeledTenant& tenant, Version version);
   Task<Status> check_failed_restore(Bytes name, Version version, Error error);
-  Task<Status> delete_copy(Bytes name);
 
   World& world_;
   Violations& violations_;
   Random random_;
   Process& process_;
   Database& database_;
+  backup::StoreAccess store_;
   BackupClient client_{database_};
   std::deque<ModeledTenant> tenants_;
   BackupStatus status_;

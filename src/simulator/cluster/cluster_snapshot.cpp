@@ -61,6 +61,7 @@ std::vector<RoleInstance> list_instances(const ClusterView& view, RoleKind role)
       return instances;
     case RoleKind::distributor:
     case RoleKind::backup:
+    case RoleKind::tenant_copy:
       if (view.distributor.has_value()) instances.push_back(*view.distributor);
       return instances;
     case RoleKind::rate_limiter:

@@ -24,6 +24,13 @@ bool change_role_count(FaultContext& context, Process& /*target*/) {
   return true;
 }
 
+bool advance_version(FaultContext& context, Process& /*target*/) {
+  const Version bound = Version{1} << context.random.draw_between(20, 62);
+  const ConfigureRequest request{.min_version = context.random.draw_between(bound / 2, bound)};
+  context.world.start(context.cluster.get_client(), send_configuration(context.cluster, request));
+  return true;
+}
+
 Task<> apply_temporary_quota(Database& database, TenantQuota quota, Duration duration) {
   Result<std::vector<TenantInfo>> tenants = co_await database.list_tenants();
   if (!tenants.is_ok()) co_return;
@@ -173,6 +180,7 @@ bool start_copies(FaultContext& context, Process& target) {
 
 constexpr auto kActions = std::to_array<FaultKind>({
     {"reconfiguration", FaultLevel::transient, change_role_count},
+    {"version_advance", FaultLevel::transient, advance_version},
     {"tenant_quota", FaultLevel::transient, throttle_tenant},
     {"storage_quota", FaultLevel::transient, limit_storage},
     {"default_quota", FaultLevel::transient, set_default_quota},

@@ -10,6 +10,7 @@ void randomize_options(Random& random, BackupOptions& options) {
   options.object_bytes = options.page_bytes * random.draw_between(4, 64);
   options.streams_per_task = random.draw_between(1, 3);
   options.max_snapshot_task_count = random.draw_between(1, 4);
+  options.tenant_copy_step_bytes = size_t{1} << random.draw_between(10, 16);
   options.min_snapshot_interval = random.draw_duration(0s, 10s);
   options.max_snapshot_interval = options.min_snapshot_interval + random.draw_duration(0s, 20s);
   options.retention_interval = random.draw_duration(1s, 10s);

@@ -279,6 +279,8 @@ class RandomRun {
     if (!wait_until([&] { return backup_checker_->is_finished(); })) {
       violations_.add("liveness: the backup checks do not finish: {}; {}",
                       backup_checker_->describe_progress(), describe_shortfall());
+    } else if (!has_failed() && world_.get_random().draw_boolean(0.3)) {
+      backup_checker_->check_restore_into_new_cluster();
     }
     measurements_["restore_count"] = static_cast<double>(backup_checker_->get_restore_count());
   }

@@ -1,6 +1,7 @@
 #include "simulator/world/process.h"
 
 #include "runtime/disk_space.h"
+#include "runtime/object_store_location.h"
 #include "simulator/world.h"
 #include "simulator/world/simulated_disk.h"
 #include "simulator/world/simulated_object_store.h"
@@ -41,8 +42,9 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
     return process_.world_.get_wall_time() + process_.wall_clock_error_;
   }
 
-  Result<std::shared_ptr<ObjectStore>> open_object_store(std::string_view url) override {
-    return process_.world_.get_object_store(url);
+  Result<std::shared_ptr<ObjectStore>> open_object_store(
+      const ObjectStoreLocation& location) override {
+    return process_.world_.get_object_store(location.url);
   }
 
   Task<> run_in_worker(std::function<void()> job) override {

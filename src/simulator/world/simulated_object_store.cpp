@@ -12,7 +12,7 @@ Task<Status> SimulatedObjectStore::delay_operation() {
   }
   co_await sleep_for(random_.draw_duration(100us, faults_.max_latency));
   if (!random_.draw_boolean(faults_.error_probability)) co_return Status();
-  co_return make_error(ErrorCode::io_error, "injected error of {}", url_);
+  co_return make_error(faults_.error_code, "injected error of {}", url_);
 }
 
 Task<Status> SimulatedObjectStore::create_object(std::string name, Bytes content) {

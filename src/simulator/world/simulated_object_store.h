@@ -13,6 +13,7 @@ struct ObjectStoreFaults {
   Duration max_latency = 5ms;
   // A failed creation takes effect half of the time, up to `max_delayed_creation` later.
   double error_probability = 0;
+  ErrorCode error_code = ErrorCode::io_error;
   Duration max_delayed_creation = 2s;
   bool is_unresponsive = false;  // Every operation then fails after a timeout.
 };

@@ -27,6 +27,9 @@ const char* resolve_symbols(void* handle, ClientLibrary& library) {
   resolve_symbol("fdb_transaction_destroy", library.transaction_destroy);
   resolve_symbol("fdb_transaction_set_option", library.transaction_set_option);
   resolve_symbol("fdb_transaction_get_read_version", library.transaction_get_read_version);
+  resolve_symbol("fdb_transaction_set_read_version", library.transaction_set_read_version);
+  resolve_symbol("fdb_transaction_get_committed_version",
+                 library.transaction_get_committed_version);
   resolve_symbol("fdb_transaction_get", library.transaction_get);
   resolve_symbol("fdb_transaction_get_range", library.transaction_get_range);
   resolve_symbol("fdb_transaction_set", library.transaction_set);
@@ -40,6 +43,7 @@ const char* resolve_symbols(void* handle, ClientLibrary& library) {
   resolve_symbol("fdb_future_is_ready", library.future_is_ready);
   resolve_symbol("fdb_future_set_callback", library.future_set_callback);
   resolve_symbol("fdb_future_get_error", library.future_get_error);
+  resolve_symbol("fdb_future_get_int64", library.future_get_int64);
   resolve_symbol("fdb_future_get_value", library.future_get_value);
   resolve_symbol("fdb_future_get_keyvalue_array", library.future_get_keyvalue_array);
   return missing_name;

@@ -43,6 +43,8 @@ struct ClientLibrary {
   void (*transaction_destroy)(Handle);
   int (*transaction_set_option)(Handle, int, const char*, int);
   Handle (*transaction_get_read_version)(Handle);
+  void (*transaction_set_read_version)(Handle, int64_t);
+  int (*transaction_get_committed_version)(Handle, int64_t*);
   Handle (*transaction_get)(Handle, Key, int, int);
   Handle (*transaction_get_range)(Handle, Key, int, int, int, Key, int, int, int, int, int, int,
                                   int, int, int);
@@ -57,6 +59,7 @@ struct ClientLibrary {
   int (*future_is_ready)(Handle);
   int (*future_set_callback)(Handle, void (*)(Handle, void*), void*);
   int (*future_get_error)(Handle);
+  int (*future_get_int64)(Handle, int64_t*);
   int (*future_get_value)(Handle, int*, const char**, int*);
   int (*future_get_keyvalue_array)(Handle, const KeyValue**, int*, int*);
 };

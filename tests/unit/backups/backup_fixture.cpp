@@ -1,5 +1,7 @@
 #include "unit/backups/backup_fixture.h"
 
+#include "protocol/shard_messages.h"
+
 namespace cirrus::simulator {
 
 void BackupFixture::start_cluster(size_t key_count) {
@@ -12,7 +14,7 @@ void BackupFixture::start_cluster(size_t key_count) {
 }
 
 void BackupFixture::start_backup(Duration retention) {
-  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).start_backup(kUrl, retention))),
+  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).start_backup(store, retention))),
             "ok");
   wait_for_current_window();
 }
@@ -23,13 +25,21 @@ BackupStatus BackupFixture::get_status() {
 
 std::vector<backup::Manifest> BackupFixture::read_manifests() {
   const backup::Repository repository =
-      *cluster->run(backup::Repository::open_existing(get_database().get_runtime(), kUrl));
+      *cluster->run(backup::Repository::open_existing(get_database().get_runtime(), store));
   const backup::Manifest newest = **cluster->run(repository.read_newest_manifest());
   std::vector<backup::Manifest> manifests;
   for (backup::SequenceNumber sequence = 0; sequence <= newest.sequence; ++sequence) {
     manifests.push_back(*cluster->run(repository.read_manifest(sequence)));
   }
   return manifests;
+}
+
+uint64_t BackupFixture::count_stored_rows(TenantId id) {
+  const RangeDigestRequest request{get_tenant_range(id), get_status().committed_version};
+  const rpc::Endpoint replica = get_metadata().get_ready_replicas(kFirstTeamId).front();
+  return cluster
+      ->run(make_task<Result<RangeDigestReply>>(cluster->get_transport().call(replica, request)))
+      ->row_count;
 }
 
 RestorableWindow BackupFixture::wait_for_current_window() {
@@ -47,7 +57,7 @@ RestorableWindow BackupFixture::wait_for_current_window() {
 
 Status BackupFixture::restore_copy(backup::RestorePoint point) {
   copy_name = fmt::format("copy{}", ++copy_count);
-  return cluster->run(restore_tenants(get_database(), {kUrl, "shop", copy_name, point}, progress));
+  return cluster->run(restore_tenants(get_database(), {store, "shop", copy_name, point}, progress));
 }
 
 std::string BackupFixture::check_restore(Version version) {

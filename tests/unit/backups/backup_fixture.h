@@ -24,6 +24,8 @@ class BackupFixture : public testing::Test {
   Metadata get_metadata() { return *cluster->inspect_with_metadata().metadata; }
   BackupStatus get_status();
   std::vector<backup::Manifest> read_manifests();
+  // Of a tenant on the first team, whether or not it exists.
+  uint64_t count_stored_rows(TenantId id);
 
   // Returns the last window once it includes the moment of the call.
   RestorableWindow wait_for_current_window();
@@ -36,6 +38,7 @@ class BackupFixture : public testing::Test {
   void check_window(const RestorableWindow& window, int step_count = 8);
 
   ClusterOptions options = make_cluster_options(3);
+  backup::StoreAccess store{{kUrl}};
   std::optional<ModeledTenant> tenant;
   RestoreProgress progress;
   Bytes copy_name;

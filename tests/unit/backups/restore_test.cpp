@@ -1,7 +1,6 @@
 // A restore is all or nothing, and reads little.
 
 #include "backup/verification.h"
-#include "protocol/shard_messages.h"
 #include "unit/backups/backup_fixture.h"
 
 namespace cirrus::simulator {
@@ -18,7 +17,7 @@ class Restore : public BackupFixture {
   Future<Status> start_paused_restore(Process& process, Version version) {
     Future<Status> result = cluster->get_world().start(
         process, restore_tenants(cluster->open_database(process),
-                                 {kUrl, "shop", "copy", {version}, {256, 1, 4096}}, progress));
+                                 {store, "shop", "copy", {version}, {256, 1, 4096}}, progress));
     EXPECT_TRUE(cluster->get_world().run_until([&] { return progress.written_bytes > 0; }));
     process.pause();
     return result;
@@ -26,7 +25,7 @@ class Restore : public BackupFixture {
 
   std::vector<std::string> list_problems() {
     const backup::Repository repository =
-        *cluster->run(backup::Repository::open_existing(get_database().get_runtime(), kUrl));
+        *cluster->run(backup::Repository::open_existing(get_database().get_runtime(), store));
     backup::VerificationReport report;
     std::vector<std::string> problems;
     const Status status = cluster->run(verify_backup(
@@ -52,7 +51,7 @@ TEST_F(Restore, ADeletedTenantReturnsWithItsNameAndQuotaAndANewId) {
   wait_for_current_window();
 
   EXPECT_EQ(describe(restore_copy({})), "tenant_not_found");
-  const RestoreRequest request{.url = kUrl, .tenant_name = "shop", .point = {version}};
+  const RestoreRequest request{.store = store, .tenant_name = "shop", .point = {version}};
   ASSERT_EQ(describe(cluster->run(restore_tenants(database, request, progress))), "ok");
   EXPECT_EQ(describe(cluster->run(tenant->compare_copy(database, "shop", version))), "ok");
   EXPECT_NE(*cluster->run(database.find_tenant_id("shop")), old_id);
@@ -88,14 +87,7 @@ TEST_F(Restore, TheRowsOfAnInterruptedRestoreAreDeleted) {
       start_paused_restore(process, wait_for_current_window().latest_version);
   const Metadata metadata = get_metadata();
   const TenantId staging_id = metadata.get_tenant_names().lower_bound(kStagingNamePrefix)->second;
-  const auto count_rows = [&] {
-    const RangeDigestRequest request{get_tenant_range(staging_id), get_status().committed_version};
-    const rpc::Endpoint replica = metadata.get_ready_replicas(kFirstTeamId).front();
-    return cluster
-        ->run(make_task<Result<RangeDigestReply>>(cluster->get_transport().call(replica, request)))
-        ->row_count;
-  };
-  ASSERT_GT(count_rows(), 0);
+  ASSERT_GT(count_stored_rows(staging_id), 0);
 
   run_for(RenewRestoreRequest::kLeaseDuration + 10s);
   EXPECT_EQ(get_metadata().find_tenant(staging_id), nullptr);
@@ -103,7 +95,103 @@ TEST_F(Restore, TheRowsOfAnInterruptedRestoreAreDeleted) {
   ASSERT_TRUE(cluster->get_world().run_until([&] { return result.is_ready(); }));
   EXPECT_EQ(describe(result.get_value()), "tenant_not_found");
   EXPECT_EQ(get_metadata().get_tenant_names().size(), 2);
-  EXPECT_EQ(count_rows(), 0);
+  EXPECT_EQ(count_stored_rows(staging_id), 0);
+}
+
+TEST_F(Restore, ARepeatedRestoreContinuesAndThePausedOneChangesNothingLater) {
+  start_cluster();
+  start_backup();
+  run_for(5s);
+  Process& process = cluster->get_world().add_process("restorer");
+  const Version version = wait_for_current_window().latest_version;
+  const Future<Status> paused_result = start_paused_restore(process, version);
+  process.resume();
+  // The first pass has less data, so some atomic operations have applied.
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return progress.written_bytes > 80'000; }));
+  process.pause();
+  ASSERT_FALSE(paused_result.is_ready());
+
+  RestoreProgress repeated;
+  ASSERT_EQ(describe(cluster->run(restore_tenants(
+                get_database(), {store, "shop", "copy", {version}, {256, 1, 4096}}, repeated))),
+            "ok");
+  EXPECT_GT(repeated.skipped_bytes, 80'000);
+  process.resume();
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return paused_result.is_ready(); }));
+  EXPECT_EQ(describe(cluster->run(tenant->compare_copy(get_database(), "copy", version))), "ok");
+  const TenantId id = *cluster->run(get_database().find_tenant_id("copy"));
+  EXPECT_EQ(count_stored_rows(id), tenant->compute_rows(version).size());
+  EXPECT_EQ(get_metadata().get_tenant_names().size(), 3);
+}
+
+TEST_F(Restore, ItOutlastsAnOutageOfTheStore) {
+  start_cluster();
+  start_backup();
+  Process& process = cluster->get_world().add_process("restorer");
+  const Version version = wait_for_current_window().latest_version;
+  const Future<Status> result = start_paused_restore(process, version);
+  get_store().get_faults().is_unresponsive = true;
+  process.resume();
+  run_for(60s);
+  ASSERT_FALSE(result.is_ready());
+  get_store().get_faults() = {};
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return result.is_ready(); }));
+  ASSERT_EQ(describe(result.get_value()), "ok");
+  EXPECT_EQ(describe(cluster->run(tenant->compare_copy(get_database(), "copy", version))), "ok");
+}
+
+TEST_F(Restore, ARestoredTenantIsRestoredAgainWithoutTheMarkersOfItsRestore) {
+  start_cluster();
+  start_backup();
+  const Version version = wait_for_current_window().latest_version;
+  ASSERT_EQ(check_restore(version), "ok");
+  wait_for_current_window();
+  ASSERT_EQ(describe(cluster->run(
+                restore_tenants(get_database(), {store, copy_name, "second"}, progress))),
+            "ok");
+  EXPECT_EQ(describe(cluster->run(tenant->compare_copy(get_database(), "second", version))), "ok");
+}
+
+TEST_F(Restore, AllTenantsReachAnEmptyClusterAboveTheSourcesVersion) {
+  start_cluster();
+  BackupClient client(get_database());
+  ASSERT_EQ(describe(cluster->run(client.advance_version(Version{1} << 50))), "ok");
+  start_backup();
+  ASSERT_EQ(describe(cluster->run(client.set_tenant_lock("shop", true))), "ok");
+  wait_for_current_window();
+  tenant->request_stop();
+  run_for(1s);
+
+  SimulatedCluster target(2, make_cluster_options(6));
+  target.get_world().get_object_store(kUrl)->get_objects() = get_store().get_objects();
+  Database& database = target.get_database();
+  ASSERT_EQ(describe(target.run(restore_tenants(database, {store}, progress))), "ok");
+  EXPECT_EQ(describe(target.run(tenant->compare_copy(database, "shop", progress.version))), "ok");
+  BackupClient target_client(database);
+  EXPECT_GE(target.run(target_client.get_status())->committed_version, progress.version);
+  EXPECT_TRUE(target.run(target_client.find_tenant("shop"))->is_read_only());
+  EXPECT_EQ(describe(target.run(restore_tenants(database, {store}, progress))),
+            "tenant_already_exists");
+}
+
+TEST_F(Restore, AnAdvanceOfTheVersionLosesNoCommitAndAgesNoOutcome) {
+  start_cluster();
+  start_backup();
+  const Version previous_version = get_status().committed_version;
+  BackupClient client(get_database());
+  EXPECT_EQ(describe(cluster->run(client.advance_version(kMaxAdvancedVersion + 1))),
+            "invalid_argument");
+  ASSERT_EQ(describe(cluster->run(client.advance_version(kMaxAdvancedVersion))), "ok");
+  const ClusterState state = cluster->inspect_with_metadata().view->state;
+  EXPECT_TRUE(state.history.timelines.back().is_lossless());
+  EXPECT_LT(
+      state.subtract_service_versions(get_status().committed_version, 10 * kVersionsPerSecond),
+      previous_version);
+  run_for(2s);
+  EXPECT_TRUE(tenant->is_model_exact());
+  EXPECT_GT(tenant->list_commit_versions().back(), kMaxAdvancedVersion);
+  EXPECT_EQ(check_restore(wait_for_current_window().latest_version), "ok");
+  EXPECT_EQ(get_status().progress.windows.size(), 1);
 }
 
 TEST_F(Restore, EachDamagedOrMissingObjectIsNamedAndLeavesNoTenant) {
@@ -148,13 +236,15 @@ TEST_F(Restore, OneTenantNeedsLittleMoreThanItsOwnBytes) {
   for (int index = 0; index < 200; ++index) {
     const Bytes name = fmt::format("neighbor{}", index);
     ASSERT_EQ(describe(cluster->run(get_database().create_tenant(name))), "ok");
-    ASSERT_TRUE(cluster->run(write_key(get_database(), name, "key", Bytes(90'000, 'v'))).is_ok());
+    // Random bytes do not compress.
+    const Bytes value = cluster->get_world().get_random().draw_bytes(90'000);
+    ASSERT_TRUE(cluster->run(write_key(get_database(), name, "key", value)).is_ok());
   }
   wait_for_current_window();
   stop_backup();
   const uint64_t previous_bytes = get_store().get_read_bytes();
-  ASSERT_TRUE(
-      cluster->run(restore_tenants(get_database(), {kUrl, "neighbor7", "copy"}, progress)).is_ok());
+  ASSERT_TRUE(cluster->run(restore_tenants(get_database(), {store, "neighbor7", "copy"}, progress))
+                  .is_ok());
   EXPECT_EQ((*cluster->run(read_key(get_database(), "copy", "key")))->size(), 90'000);
   EXPECT_LT(get_store().get_read_bytes() - previous_bytes, 2 * 90'000);
 }

@@ -88,6 +88,28 @@ TEST_F(BackupOutage, ALossyRecoveryEndsTheWindowAndItsCommitsStayRestorable) {
   EXPECT_EQ(describe(restore_copy({})), "ok");
 }
 
+TEST_F(BackupOutage, TheBackupSurvivesTheLossOfAllLogsAndARestartOfAllNodes) {
+  options.machines.insert(options.machines.end(), 4, {kLogOnly});
+  start_cluster();
+  start_backup();
+  tenant->request_stop();
+  run_for(20s);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  for (Process* node : cluster->get_nodes()) node->crash();
+  for (Process* node : cluster->get_nodes()) {
+    if (std::ranges::count(logs, node) == 0) node->restart();
+  }
+  run_for(10s);
+  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, false, true))), "ok");
+  run_for(40s);
+  accept_reported_losses(*cluster);
+  cluster->reopen_database();
+
+  ASSERT_TRUE(get_status().configuration.has_value());
+  wait_for_current_window();
+  EXPECT_EQ(get_status().progress.windows.size(), 2);
+}
+
 TEST_F(BackupOutage, ASecondClusterWritesNothingToTheStore) {
   start_cluster();
   start_backup();
@@ -95,7 +117,7 @@ TEST_F(BackupOutage, ASecondClusterWritesNothingToTheStore) {
   auto& other_objects = other_cluster.get_world().get_object_store(kUrl)->get_objects();
   other_objects = get_store().get_objects();
   EXPECT_EQ(
-      describe(other_cluster.run(BackupClient(other_cluster.get_database()).start_backup(kUrl))),
+      describe(other_cluster.run(BackupClient(other_cluster.get_database()).start_backup(store))),
       "wrong_cluster");
   other_cluster.get_world().run_for(5s);
   EXPECT_TRUE(other_objects == get_store().get_objects());

@@ -9,6 +9,8 @@
 #include <boost/algorithm/hex.hpp>
 #include <fstream>
 
+#include "backup/repository.h"
+#include "backup/tenant_copy_messages.h"
 #include "cluster/disaster_recovery/lost_coordinators.h"
 #include "node/node_identity.h"
 #include "protocol/backpressure_messages.h"
@@ -32,6 +34,7 @@
 #include "protocol/storage_messages.h"
 #include "protocol/tenant_messages.h"
 #include "protocol/view_messages.h"
+#include "roles/backup/task_messages.h"
 #include "roles/log/log_directory.h"
 #include "roles/log/log_entries.h"
 #include "roles/storage/persistence/disk_format.h"
@@ -128,6 +131,11 @@ Samples make_samples() {
       {"stored.storage_manifest", encode_sample<storage::Manifest>()},
       {"stored.former_copy", encode_sample<FormerCopy>()},
       {"stored.version_marker", encode_sample<storage::VersionMarker>()},
+      {"stored.backup_identity", encode_sample<backup::StoreIdentity>()},
+      {"stored.backup_manifest", encode_sample<backup::Manifest>()},
+      {"stored.backup_index", encode_sample<backup::IndexPartition>()},
+      {"stored.backup_page_table", encode_sample<backup::PageTable>()},
+      {"stored.backup_catalog", encode_sample<backup::Catalog>()},
       {"stored.shard_map", encode_sample<storage::StoredShardMap>()},
   };
   add_messages<
@@ -154,6 +162,11 @@ Samples make_samples() {
       LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
       ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
+  add_messages<BackupProgressRequest, BackupStatusRequest, RelayConfigurationRequest,
+               BeginRestoreRequest, RenewRestoreRequest, PublishRestoreRequest, AbortRestoreRequest,
+               ChangeTenantLockRequest, PurgeTenantsRequest, backup::CopyMutationsRequest,
+               backup::CopyPagesRequest, backup::WallClockRequest, backup::CopyTenantRequest>(
+      samples);
   return samples;
 }
 

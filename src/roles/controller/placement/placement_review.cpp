@@ -205,6 +205,10 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   const Result<GenerationRoles> proposed_roles = proposed.place_generation(random_);
   if (!proposed_roles.is_ok()) return std::nullopt;
   if (differs_from_configuration(view)) return Fault{"the configured role counts changed"};
+  if (view.get_generation().start_version <= view.state.configuration.min_version) {
+    CIRRUS_PROBE("a recovery advances the version");
+    return Fault{"an administrator has advanced the version"};
+  }
 
   const Placement current = make_placement(view);
   if (proposed.get_cost().unfitness < current.get_cost().unfitness) {

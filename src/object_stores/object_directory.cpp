@@ -1,4 +1,4 @@
-#include "runtime/real/object_directory.h"
+#include "object_stores/object_directory.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -63,6 +63,15 @@ Status write_new_file(const Path& path, BytesView content) {
 
 }  // namespace
 
+Result<std::shared_ptr<BlockingObjectStore>> ObjectDirectory::open_url(std::string_view url) {
+  Path root = Path(url.substr(kScheme.size())).lexically_normal();
+  if (!root.has_filename()) root = root.parent_path();
+  if (root.is_absolute() && root.has_filename()) return std::make_shared<ObjectDirectory>(root);
+  return make_error(ErrorCode::invalid_argument,
+                    "URL '{}' must have the form file:///DIRECTORY, with an absolute path",
+                    escape_bytes(url));
+}
+
 Status ObjectDirectory::create_object(const std::string& name, BytesView content,
                                       uint64_t writer_id) const {
   const Path path = root_ / name;
@@ -80,8 +89,10 @@ Status ObjectDirectory::create_object(const std::string& name, BytesView content
                              : make_system_error("link", path);
   }
   ::unlink(temporary_path.c_str());
-  CIRRUS_RETURN_IF_ERROR(status);
-  return sync_directory(directory);
+  if (!status.has_error(ErrorCode::object_exists)) CIRRUS_RETURN_IF_ERROR(status);
+  // The writer of an existing object may have ended before its own sync.
+  CIRRUS_RETURN_IF_ERROR(sync_directory(directory));
+  return status;
 }
 
 Result<Bytes> ObjectDirectory::read_object(const std::string& name, uint64_t offset,

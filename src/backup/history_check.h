@@ -24,7 +24,7 @@ inline Status check_history(const ClusterState& state, const HistoryMark& mark, 
   if (!lineage.contains(mark.incarnation)) {
     return make_error(ErrorCode::wrong_cluster,
                       "the backup belongs to incarnation {:016x}, from which this cluster does not "
-                      "descend; choose another directory",
+                      "descend; choose another URL",
                       mark.incarnation);
   }
   if (lineage.get_id() != mark.incarnation) {

@@ -1,13 +1,12 @@
 #pragma once
 
-// The decisions of the backup manager, as functions of manifests.
+// The decisions of the backup manager and of an export, as functions of manifests.
 //
 // Invariant: a window contains only versions at or above every page of a complete pass, and its
 // manifests have no gap since the first one of that pass.
 
 #include "backup/manifest.h"
 #include "protocol/cluster_state.h"
-#include "roles/backup/backup_options.h"
 
 namespace cirrus::backup {
 
@@ -26,11 +25,15 @@ Version choose_end_version(Version begin_version, Version committed_version,
 // Keeps the times and the versions in order, whatever the clocks do.
 void add_time_sample(Manifest& manifest, TimeSample sample);
 
-bool is_pass_due(const Manifest& manifest, const BackupOptions& options, Duration retention);
+// A pass is due after `max_interval`, or after `min_interval` once the mutations exceed its size.
+bool is_pass_due(const Manifest& manifest, Duration min_interval, Duration max_interval);
 
-// Divides the shards among the tasks of a new pass. `catalog` has the tenants at `version`.
-void begin_pass(Manifest& manifest, const Metadata& metadata, DataObject catalog, Version version,
-                size_t max_task_count);
+// Returns the range of each task of a pass.
+std::vector<KeyRange> divide_shards(const Metadata& metadata, size_t max_task_count);
+
+// `ranges` partition the absolute keys, and `catalog` has the tenants at `version`.
+void begin_pass(Manifest& manifest, std::vector<KeyRange> ranges, DataObject catalog,
+                Version version);
 
 // Requires: `pages` begins one of the pass's remaining ranges.
 void add_pages(Manifest& manifest, PageObject pages);

@@ -1,4 +1,4 @@
-#include "roles/backup/chain_rules.h"
+#include "backup/chain_rules.h"
 
 namespace cirrus::backup {
 namespace {
@@ -60,30 +60,32 @@ void add_time_sample(Manifest& manifest, TimeSample sample) {
   samples.push_back(sample);
 }
 
-bool is_pass_due(const Manifest& manifest, const BackupOptions& options, Duration retention) {
+bool is_pass_due(const Manifest& manifest, Duration min_interval, Duration max_interval) {
   const ChainState& state = manifest.state;
   if (state.running_pass.has_value()) return false;
   if (!state.completed_pass.has_value()) return true;
-  // Retention can delete only what precedes a pass.
   const Duration age = manifest.get_end_time() - state.completed_pass->end.time;
-  return age >= std::min(options.max_snapshot_interval, retention) ||
-         (age >= options.min_snapshot_interval &&
-          state.bytes_since_pass >= state.completed_pass->byte_count);
+  return age >= max_interval ||
+         (age >= min_interval && state.bytes_since_pass >= state.completed_pass->byte_count);
 }
 
-void begin_pass(Manifest& manifest, const Metadata& metadata, DataObject catalog, Version version,
-                size_t max_task_count) {
-  CIRRUS_ASSERT(version >= manifest.end_version && manifest.page_objects.empty());
+std::vector<KeyRange> divide_shards(const Metadata& metadata, size_t max_task_count) {
   const size_t task_count = std::clamp<size_t>(metadata.get_teams().size(), 1, max_task_count);
   const size_t shards_per_task = (metadata.get_shards().size() + task_count - 1) / task_count;
-  RunningPass pass{.first_sequence = manifest.sequence, .newest_version = version};
+  std::vector<KeyRange> ranges;
   size_t shard_index = 0;
   for (const auto shard : metadata.get_shards()) {
-    if (shard_index++ % shards_per_task == 0) pass.remaining_ranges.push_back({shard.begin});
-    pass.remaining_ranges.back().end = shard.end;
+    if (shard_index++ % shards_per_task == 0) ranges.push_back({shard.begin});
+    ranges.back().end = shard.end;
   }
+  return ranges;
+}
+
+void begin_pass(Manifest& manifest, std::vector<KeyRange> ranges, DataObject catalog,
+                Version version) {
+  CIRRUS_ASSERT(version >= manifest.end_version && manifest.page_objects.empty());
   manifest.catalog = std::move(catalog);
-  manifest.state.running_pass = std::move(pass);
+  manifest.state.running_pass = RunningPass{manifest.sequence, std::move(ranges), version};
   manifest.state.bytes_since_pass = 0;
 }
 

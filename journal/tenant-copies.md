@@ -1,0 +1,26 @@
+# Clones, exports and imports
+
+## Problem
+
+A copy of one tenant must have one version while the tenant is written, must need no running backup, and must outlast the read window and recoveries.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who copies | The command, in steps that any distributor's node can serve | A second backup manager for one tenant needs a store for a clone, and a directory that all nodes share for an export. A session on a node ends with each recovery. |
+| The format of an export | A backup whose window has one version | Its own format needs its own verification, encryption and import. |
+| The lock | A count of changes, odd while locked | A flag needs request ids, or a delayed duplicate locks the tenant again. |
+| A consistent import from FoundationDB | A chain of conflict checks, and a second pass | Locking the source leaves it locked if the command is killed. A second pass alone accepts a value that changes and returns. |
+| `--prefix` | The keys keep it, unless `--strip-prefix` is given | An application that adds the prefix itself would find no key. |
+
+## Wrong guesses
+
+- Each conflict check began at the previous one's commit version. Two of the first 200 seeds found an import that lacked one commit: a later transaction of the check's
+  own batch has that same version, and conflicts with neither check. The next check now begins one version earlier.
+- The removal of a tenant cleared its rows only if it had a staging name. `RemoveTenant` now says so itself, which `delete --force` uses too.
+
+## Not done
+
+- The import has never run against FoundationDB itself, of which no build was available. The test's source is a second CirrusKV cluster behind the same C API.
+- It reads no FoundationDB tenant, and a recovery of the source fails it.
+- A repeated clone or export begins again, because the logs keep its mutations for only 60 s.
+- The speed of a clone is not measured.

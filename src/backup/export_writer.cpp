@@ -1,0 +1,88 @@
+#include "backup/export_writer.h"
+
+#include "backup/chain_rules.h"
+
+namespace cirrus::backup {
+
+Task<Status> ExportWriter::write_step(TenantCopyStep step) {
+  if (!manifest_.has_value()) {
+    Result<Manifest> first = co_await write_first_manifest(step.cursor);
+    CIRRUS_CO_RETURN_IF_ERROR(first);
+    manifest_ = *std::move(first);
+  }
+  Manifest manifest = continue_chain(*manifest_);
+  manifest.end_version = step.cursor.version;
+  manifest.history = step.cursor.history;
+  add_time_sample(manifest, {repository_.get_runtime().read_wall_clock(), manifest.end_version});
+  Status status = co_await write_mutations(step.mutations, manifest);
+  if (status.is_ok()) status = co_await write_page(step, manifest);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  finish_manifest(manifest);
+  manifest_ = manifest;
+  co_return co_await commit_manifest(std::move(manifest));
+}
+
+Task<Result<Manifest>> ExportWriter::write_first_manifest(const TenantCopyCursor& cursor) {
+  const Result<std::optional<Manifest>> previous = co_await repository_.read_newest_manifest();
+  CIRRUS_CO_RETURN_IF_ERROR(previous);
+  Manifest manifest = restart_chain(
+      *previous, cursor.version, {repository_.get_runtime().read_wall_clock(), cursor.version}, {});
+  manifest.history = cursor.history;
+  DataObjectBuilder builder;
+  builder.add_block(kNoTenant, serialize(Catalog{cursor.version, {tenant_}}));
+  Result<DataObject> catalog =
+      co_await builder.write_object(repository_, manifest.sequence, "catalog");
+  CIRRUS_CO_RETURN_IF_ERROR(catalog);
+  begin_pass(manifest, {{Bytes(), Bytes(kAbsoluteKeyEnd)}}, *std::move(catalog), cursor.version);
+  const Status status = co_await commit_manifest(manifest);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return manifest;
+}
+
+// No restore ends within a step, so all its mutations get the step's version.
+Task<Status> ExportWriter::write_mutations(const MutationList& mutations, Manifest& manifest) {
+  if (mutations.empty()) co_return Status();
+  VersionedMutationList block;
+  for (const MutationView& mutation : mutations) block.push_back({manifest.end_version, mutation});
+  DataObjectBuilder builder;
+  builder.add_block(tenant_.id, block.get_encoded(), manifest.end_version);
+  Result<DataObject> object =
+      co_await builder.write_object(repository_, manifest.sequence, "mutations");
+  CIRRUS_CO_RETURN_IF_ERROR(object);
+  written_bytes_ += object->size;
+  manifest.mutation_objects.push_back(*std::move(object));
+  co_return Status();
+}
+
+// The first and the last page also cover the keys of all other tenants, as a pass must.
+Task<Status> ExportWriter::write_page(const TenantCopyStep& step, Manifest& manifest) {
+  const Bytes end_key =
+      is_copy_complete(step.cursor, tenant_.id) ? Bytes(kAbsoluteKeyEnd) : step.cursor.next_key;
+  if (end_key == next_key_) co_return Status();
+  DataObjectBuilder builder;
+  builder.add_block(kNoTenant, serialize(PageTable{{{end_key, manifest.end_version}}}));
+  builder.add_block(tenant_.id, step.rows.get_encoded());
+  Result<DataObject> object =
+      co_await builder.write_object(repository_, manifest.sequence, "pages");
+  CIRRUS_CO_RETURN_IF_ERROR(object);
+  written_bytes_ += object->size;
+  add_pages(
+      manifest,
+      {*std::move(object), {std::exchange(next_key_, end_key), end_key}, manifest.end_version});
+  co_return Status();
+}
+
+Task<Status> ExportWriter::commit_manifest(Manifest manifest) {
+  const Status status = co_await repository_.write_manifest(manifest);
+  if (!status.has_error(ErrorCode::object_exists)) co_return status;
+  // The manifest may be that of an earlier attempt, whose reply was lost.
+  const Result<Manifest> stored = co_await repository_.read_manifest(manifest.sequence);
+  CIRRUS_CO_RETURN_IF_ERROR(stored);
+  manifest.store_id = stored->store_id;
+  if (serialize(*stored) == serialize(manifest)) co_return Status();
+  co_return make_error(ErrorCode::object_exists,
+                       "another export is writing to {}; repeat the command",
+                       repository_.get_store().get_url());
+}
+
+}  // namespace cirrus::backup

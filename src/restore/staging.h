@@ -1,0 +1,33 @@
+#pragma once
+
+// What a restore, a clone and an import share: they write into staging tenants, and publish them.
+//
+// Invariant: a new tenant has a new id, and gets its name only after all of its rows have
+// committed, and the cluster's version exceeds that of its data. A failure leaves no tenant that
+// anyone can see.
+
+#include <functional>
+
+#include "backup/replay.h"
+#include "client/database.h"
+#include "restore/restore_options.h"
+
+namespace cirrus::restore {
+
+struct TenantSource {
+  // With the ids under which `write_data` sends their data, and with their new names.
+  std::vector<backup::CatalogTenant> tenants;
+  // Set if the tenants replace those of an empty cluster.
+  std::optional<TenantQuota> default_quota;
+  // Set if every run of `write_data` with this fingerprint makes the same calls. An interrupted
+  // command can then be continued.
+  Bytes fingerprint;
+  // Returns the version of the data in its source.
+  std::function<Task<Result<Version>>(backup::ReplayTarget&)> write_data;
+};
+
+// Fails with tenant_already_exists, or with the error of `write_data` or of a commit.
+Task<Status> create_tenants(Database& database, TenantSource source, RestoreOptions options,
+                            RestoreProgress& progress);
+
+}  // namespace cirrus::restore
