@@ -13,6 +13,16 @@ Nodes and clients inferred a restore from majorities and a 600 ms timeout. A cli
 | A node with a committed version beyond the fork in a known timeline is fenced too, unless a team is suspended. It then joins, and quarantines what the new history lacks. | Always fencing: `recover` could not read the last copies of a team that was down during the plan. |
 | A marked restore always waits for an accepted plan. | An unattended recovery once all logs and members have registered: the newest snapshot may be on a spare that no older state names, and that is still opening its disk. |
 
+## Staggered restores in seeds
+
+The first 400 seeds of `--scenario restore` lost nothing without an accepted plan, but found these:
+
+- The wait for the acceptance hid the advice for missing logs, in 13 seeds. The fence's error now comes first.
+- A plan counted a running log as absent if it answered after `restarted_log_wait`. The plan then differed from the accepted one forever, or failed.
+- Four seeds lost rows under an accepted plan that a copy and the logs held, or that no loss listed.
+
+A wrong guess: every commit before the first snapshot survives. A log of a later snapshot can have trimmed what an earlier snapshot of a copy had yet to flush.
+
 ## Clients
 
 The first version had only the `.incarnation` file. That protects no client without the file, and none against an unmarked restore within one

@@ -260,7 +260,7 @@ Task<Result<RecoveryPlan>> plan_recovery(ControllerContext context, bool has_gen
   }
   const Generation& generation = state->generations.back();
   const LogFence fence(context, generation);
-  co_await sleep_for(context.options.restarted_log_wait);
+  co_await fence.wait_for_replies();
   const Result<RecoveryPoint> point =
       fence.choose_point({.known_committed_version = generation.start_version,
                           .has_restart_wait_ended = true,

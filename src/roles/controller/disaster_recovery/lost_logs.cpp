@@ -142,7 +142,7 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
   std::vector<Generation> retired = co_await fetch_retired_generations(context, state, position);
   std::deque<LogFence> fences;
   for (const Generation& generation : retired) fences.emplace_back(context, generation);
-  if (!fences.empty()) co_await sleep_for(context.options.restarted_log_wait);
+  for (const LogFence& fence : fences) co_await fence.wait_for_replies();
   for (size_t index = 0; index < retired.size(); ++index) {
     const Version end_version = generations.front().begin_version;
     if (end_version <= position) break;
@@ -170,7 +170,7 @@ Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterS
   std::deque<LogFence> fences;
   while (fences.size() + 1 < generations.size())
     fences.emplace_back(context, generations[fences.size()]);
-  if (!fences.empty()) co_await sleep_for(context.options.restarted_log_wait);
+  for (const LogFence& fence : fences) co_await fence.wait_for_replies();
   for (size_t index = 0; index < fences.size(); ++index) {
     const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
     CIRRUS_CO_RETURN_IF_ERROR(point);

@@ -93,6 +93,17 @@ bool LogFence::is_live_log_pending() const {
   });
 }
 
+Task<> LogFence::wait_for_replies() const {
+  const ControllerOptions& options = context_.options;
+  const auto get_age = [this] { return context_.runtime.get_time() - start_time_; };
+  if (get_age() < options.restarted_log_wait) {
+    co_await sleep_for(options.restarted_log_wait - get_age());
+  }
+  while (is_live_log_pending() && get_age() < options.phase_timeout) {
+    co_await context_.nodes_changed.wait();
+  }
+}
+
 // A log whose node knows a later epoch counts as absent, so that superseded coordinators that
 // return cannot recover a second cluster from it.
 Task<> LogFence::fence_replica(FencedReplica& replica, Membership membership) {

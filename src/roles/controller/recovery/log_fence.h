@@ -22,6 +22,10 @@ class LogFence {
   // Whether a log on a live node has yet to answer its first request.
   bool is_live_log_pending() const;
 
+  // Returns once the fence is restarted_log_wait old and no live log is pending, or else once it is
+  // phase_timeout old. A plan that omits a slow log would list its commits as lost.
+  Task<> wait_for_replies() const;
+
   const WitnessPoll& get_witnesses() const { return witnesses_; }
 
  private:
@@ -29,6 +33,7 @@ class LogFence {
   Task<> wait_for_new_session(NodeId node);
 
   ControllerContext context_;
+  Instant start_time_ = context_.runtime.get_time();
   std::vector<FencedGroup> groups_;
   WitnessPoll witnesses_;
   TaskGroup requests_;
