@@ -417,8 +417,10 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
                 "deleted once the cluster is fully replicated",
                 quarantine_directory);
   }
-  runtime.log(Severity::info, "node_started", "node {:x} at {} in zone {}", identity.node_id,
-              options.public_address.to_string(), options.zone);
+  runtime.log(Severity::info, "node_started", "node {:x} at {} in zone {}{}{}", identity.node_id,
+              options.public_address.to_string(), options.zone,
+              options.availability_zone.empty() ? "" : " of availability zone ",
+              options.availability_zone);
   transport.bind_to_instance(identity.instance_id);
   if (identity.published_value.has_value()) {
     transport.bind_to_restore(identity.published_value->state.history.lineage.get_restore_id());
