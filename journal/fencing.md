@@ -19,7 +19,7 @@ The first 400 seeds of `--scenario restore` lost nothing without an accepted pla
 
 - The wait for the acceptance hid the advice for missing logs, in 13 seeds. The fence's error now comes first.
 - A plan counted a running log as absent if it answered after `restarted_log_wait`. The plan then differed from the accepted one forever, or failed.
-- Four seeds lost rows under an accepted plan that a copy and the logs held, or that no loss listed. **Open:** after the other fixes, 5 of 400 still lose such rows.
+- Four seeds lost rows under an accepted plan that a copy and the logs held, or that no loss listed. After the other fixes, 5 of 400 still did; `recovery-plan.md` has their fix.
   In the one trace that was read, a copy probably replays a move of the range to a team whose only copies predate that move.
 
 A wrong guess: every commit before the first snapshot survives. A log of a later snapshot can have trimmed what an earlier snapshot of a copy had yet to flush.

@@ -70,9 +70,14 @@ been elected, and now takes it from the running cluster. `WaitsForARunningNodeTh
 
 A loss in the fixture `RestoreWithWitness`, seen before 1496ccb9, did not recur in 21 orders and intervals of the nodes' starts (`StartOrderWithWitness`). Its cause is unknown.
 
+The scenario `restore` then lost rows in 5 of 400 seeds. A copy replayed a move away from its team, and the only snapshots of the destination preceded that move. All dropped rows ranked
+last, because a seed also drops outdated ones, so the plan chose the older copy. Rows that no salvage can have dropped now rank at the version before their move, and those seeds pass.
+Two tests of `ReplayedDeletion` expected such rows to be listed with an unknown age, and now expect an age.
+
 ## Left open
 
 - The plan predicts the later shard controls of a replay from the metadata, and a trim of returned logs only for a copy that has reached the fork. A wrong prediction voids it.
 - From reading: if an old log ends within a copy's unconfirmed batches, committing up to the newest version makes that copy keep all of them. The plan is then void before any log is given up.
 - A tenant that was created in the last 250 ms before a power loss may be in no file. A copy persists it only after the read window of 5 s, which the delay of the files exceeds from about 475,000 tenants on.
+- Moved rows still rank last if the metadata is lost, or they precede its last salvage, and a recovery that may have lost commits precedes their move.
 - The files `salvage_*`, the `Salvage` delta and several tests keep their former names.

@@ -206,7 +206,20 @@ Version SalvageSources::find_last_version_before(const Timeline& timeline) const
   return version;
 }
 
-// Dropped rows are the last resort, because a seed also drops rows that are outdated.
+// Rows that a move has dropped were current until then, so they may be newer than the only copy of
+// the destination. A salvage also drops outdated rows, so any that it may have dropped come last.
+RowVersion SalvageSources::get_range_version(const HeldRange& held,
+                                             const RowVersion& copy_version) const {
+  const Version dropped_version = held.dropped_version;
+  if (dropped_version == 0) return copy_version;
+  const bool follows_last_salvage =
+      !metadata_.is_reset() && dropped_version > metadata_.get_salvage_version();
+  const bool is_moved = follows_last_salvage || history_.find_branch_before(dropped_version) == 0;
+  if (is_moved && dropped_version <= copy_version.shared_version)
+    return {dropped_version - 1, true};
+  return {0, false, dropped_version};
+}
+
 RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) const {
   std::set<std::tuple<RowVersion, bool, bool, NodeId, KeyRange>> candidates;
   for (const auto& [node, surveyed] : survey_) {
@@ -215,9 +228,8 @@ RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) cons
     const RowVersion version = get_row_version(copy);
     for (const HeldRange& held : copy.ranges) {
       if (!held.is_complete) continue;
-      candidates.emplace(
-          held.dropped_version == 0 ? version : RowVersion{0, false, held.dropped_version},
-          !copy.is_damaged, held.is_owned, node, round_to_shard(held.range));
+      candidates.emplace(get_range_version(held, version), !copy.is_damaged, held.is_owned, node,
+                         round_to_shard(held.range));
     }
   }
   RangeMap<RangeSource> sources(kAbsoluteKeyEnd);

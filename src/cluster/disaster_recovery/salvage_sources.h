@@ -98,6 +98,7 @@ class SalvageSources {
   void include_unsalvaged_forks();
   Version find_last_version_before(const Timeline& timeline) const;
   RowVersion get_position_version(const CopyDescription& copy) const;
+  RowVersion get_range_version(const HeldRange& held, const RowVersion& copy_version) const;
   bool extends_logs(const CopyDescription& copy) const;
 
   const Metadata& metadata_;

@@ -75,11 +75,11 @@ class ReplayedDeletion : public testing::Test {
     }
   }
 
-  void expect_recovery_from_old_disks(ExpectedCopy expected_copy) {
+  void expect_recovery_from_old_disks() {
     restore_old_disks();
     ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
     cluster.get_world().run_for(20s);
-    accept_only_loss(cluster, get_owner(), expected_copy, {&get_first_member(0)});
+    accept_only_loss(cluster, get_owner(), ExpectedCopy::older, {&get_first_member(0)});
     const Result<std::optional<Bytes>> value = cluster.get_value("key");
     ASSERT_EQ(describe(value.to_status()), "ok");
     EXPECT_EQ(*value, "value");
@@ -93,13 +93,13 @@ class ReplayedDeletion : public testing::Test {
 
 TEST_F(ReplayedDeletion, OfAMovedShardKeepsTheLastCopy) {
   move_range(teams[1].id);
-  expect_recovery_from_old_disks(ExpectedCopy::unknown_age);
+  expect_recovery_from_old_disks();
 }
 
 TEST_F(ReplayedDeletion, OfAReturnedShardKeepsTheLastCopy) {
   move_range(teams[1].id);
   move_range(teams[0].id);
-  expect_recovery_from_old_disks(ExpectedCopy::unknown_age);
+  expect_recovery_from_old_disks();
 }
 
 TEST_F(ReplayedDeletion, OfAMembershipKeepsTheLastCopy) {

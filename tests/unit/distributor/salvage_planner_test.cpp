@@ -87,6 +87,27 @@ TEST_F(SalvageTest, PrefersNewerRowsToThePositionOfAnUncorrectedSeed) {
   EXPECT_EQ(get_first_holder(""), 2);
 }
 
+TEST_F(SalvageTest, PrefersMovedRowsToAnOlderCopyOfTheirDestination) {
+  add_copy(1, stranded, 3, 50, all_keys);
+  add_copy(2, stranded, 4, 99, all_keys);
+  survey[2].description.ranges = {{all_keys, false, true, 60}};
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(get_first_holder(""), 2);
+}
+
+TEST_F(SalvageTest, PrefersAnOlderCopyToRowsThatASalvageMayHaveDropped) {
+  history.timelines.insert(
+      history.timelines.begin() + 1,
+      {.start_version = 55, .fork_version = 54, .recovery_kind = RecoveryKind::forced});
+  apply_changes({Salvage{}}, 60);
+  add_copy(1, stranded, 3, 50, all_keys);
+  add_copy(2, stranded, 4, 99, all_keys);
+  survey[2].description.point.timeline = 55;
+  survey[2].description.ranges = {{all_keys, false, true, 60}};
+  apply_salvage({get_loss_id(3)});
+  EXPECT_EQ(get_first_holder(""), 1);
+}
+
 TEST_F(SalvageTest, UnscannedMemberDefersAnAcceptedLoss) {
   const auto find_deferred = [&] {
     return find_deferred_teams(get_sources(), find_losses(get_sources()), {get_loss_id(3)});
