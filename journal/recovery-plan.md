@@ -76,6 +76,9 @@ Two tests of `ReplayedDeletion` expected such rows to be listed with an unknown 
 
 ## Left open
 
+- **Deleted rows of a move** (`disaster` seeds 508, 615 and 790 of 500 to 800, before 565dbeb0). In 615, the destination confirmed the move with a copy that was durable only at its fetch,
+  5 s before the move ended. It then restarted beside an older log. By reading, the source had cleared the rows in memory, while its disk, which the oracle reads, still had them.
+  A fix would make `confirm_other_copies` require a copy that is durable at `dropped_version`. That delays the freeing of space by a flush, and was not tried.
 - The plan predicts the later shard controls of a replay from the metadata, and a trim of returned logs only for a copy that has reached the fork. A wrong prediction voids it.
 - From reading: if an old log ends within a copy's unconfirmed batches, committing up to the newest version makes that copy keep all of them. The plan is then void before any log is given up.
 - A tenant that was created in the last 250 ms before a power loss may be in no file. A copy persists it only after the read window of 5 s, which the delay of the files exceeds from about 475,000 tenants on.
