@@ -84,7 +84,8 @@ def test_tenant_series_are_bounded_and_show_no_names(cluster):
 
 
 @pytest.mark.parametrize("cluster", [("--", "--metrics-tenant-names")], indirect=True)
-def test_metrics_parse_and_include_those_of_the_alert_rules_and_the_dashboard(cluster):
+def test_metrics_parse_and_include_those_of_the_alert_rules_and_the_dashboard(cluster, tmp_path):
+    cluster.run("backup", "start", f"file://{tmp_path}/backup")
     # The names differ only in their last byte.
     for suffix in "ab":
         name = '"} 1\n\\é' + "x" * 900 + suffix
@@ -92,7 +93,9 @@ def test_metrics_parse_and_include_those_of_the_alert_rules_and_the_dashboard(cl
         cluster.run("tenant", "quota", name, "--storage", "1GB")
         cluster.run("shell", "--tenant", name, "--execute", "set key value")
     label = r'{tenant="\"} 1\\x0a\\x5c\\xc3\\xa9' + "x" * 900 + 'b"}'
-    pages = wait_for_pages(cluster, f"work_per_second{label}", f"quota_bytes{label}")
+    pages = wait_for_pages(
+        cluster, f"work_per_second{label}", f"quota_bytes{label}", "backup_lag_seconds "
+    )
     names = set()
     for page in pages:
         # Status 3 reports style findings only, such as a gauge whose name ends in _count.
