@@ -18,6 +18,19 @@ shared their mistakes, so it opens the engines and scans the log files itself. T
 | A lost row's tenant was not listed | Without the tenant map, the listing names "each tenant that no running storage copy knows". |
 | A listed tenant was complete on another team | The check passed vacuously for a copy without the range. |
 
+## Bugs that more seeds found
+
+Of the first 400 seeds of `lost-disks`, 9 failed. The first version had been run on about 60.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `recover` repeated "This gives up no commit" forever. | A plan omits the loss of a team whose copy has yet to replay the logs. A former member's copy stops after each plan, so it always had yet to. | A copy that has passed its team's suspension defers no loss. |
+| A loss listed tenants whose rows were all readable. | A damaged block of a new table spans many tenants, and the scan skipped all of them. The table's range filter makes the others readable. | An unreadable range ends at the first readable tenant boundary. |
+| A second `recover` listed all tenants of a new team. | The team's first copy was still being verified, or had failed that, and counted as older than the team. | A pending verification counts as a pending scan. The copy lacks no commit of a team that was never writable. |
+| An intact former copy ignored the logs (found by reading). | Its node had joined another team. | The node interrupts that membership. The first attempt looped if the node had rejoined the same team, which 1 of 600 seeds showed. |
+
+If the first copy of a new team is damaged only outside its rows (1 of 600 seeds), the team still needs the acceptance of a loss, which affects no tenant.
+
 ## What it does not check
 
 - A loss that names a tenant permits the loss of any earlier row of it that no present disk holds. The listed number of seconds is not compared.

@@ -69,7 +69,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
 | | A restore of two teams stranded copies at a gap that apparently held no commit (seen in 3 of 8). A controller that dies during a salvage blocks its own drain, with a printed remedy (seen). |
 | | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
-| | A former member does not retry the logs if it joined another team. |
+| | |
 | | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |

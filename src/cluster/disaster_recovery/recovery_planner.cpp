@@ -137,7 +137,8 @@ class RecoveryPlanner {
     if (!gap.has_value()) {
       copy.state = following;
       // A damaged copy replays its stream only after the acceptance of its loss.
-      if (!is_following && !copy.is_damaged) replaying_teams_.insert(copy.team);
+      if (!is_following && !copy.is_damaged && !has_passed_suspension(copy))
+        replaying_teams_.insert(copy.team);
       // Metadata of an older log group may lack moves that the stream has.
       const Timeline& timeline = state_.history.timelines.back();
       if (!is_following && !metadata_.is_reset() &&
@@ -164,6 +165,14 @@ class RecoveryPlanner {
       copy.state = is_readable || obstacle->second.is_trimmed ? stranded : changing;
       copy.point = {point.timeline, is_readable ? fork.get_end_version() : point.version};
     }
+  }
+
+  // Whether `copy` has all commits of its team, so that a replay would add no range. The copy of a
+  // former member stops after each plan, and would otherwise defer its team's loss forever.
+  bool has_passed_suspension(const CopyDescription& copy) const {
+    const TeamSuspension* suspension = inventory_.stored_state.find_team_suspension();
+    return suspension != nullptr && suspension->includes_team(copy.team) &&
+           copy.point.version >= suspension->version;
   }
 
   std::vector<LossReport> list_losses(const SalvageSources& sources) const {

@@ -103,6 +103,18 @@ bool has_former_copy_of_emptied_range(const SurveyedCopy& copy, const TeamLoss& 
   return false;
 }
 
+// Whether `source` is the copy from which a lossy recovery has created the team, and the team has
+// been suspended ever since. The copy then lacks none of the team's commits.
+bool is_unchanged_bootstrap_copy(const SalvageSources& sources, TeamId team_id,
+                                 const RangeSource& source) {
+  const Team* team = sources.get_metadata().find_team(team_id);
+  if (source.node == 0 || team == nullptr || !sources.are_logs_current()) return false;
+  const CopyDescription& copy = sources.get_survey().at(source.node).description;
+  return team->find_member(source.node) != nullptr && !team->seed_copy_id.has_value() &&
+         team->seed_version == copy.point.version &&
+         source.version == sources.get_row_version(copy) && sources.was_never_writable(*team);
+}
+
 LostRows describe_rows(const SalvageSources& sources, const RangeSource& source,
                        std::vector<Bytes> names) {
   if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
@@ -231,6 +243,11 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
     std::set<Bytes> added_tenants;
     std::set<Bytes> removed_tenants;
     for (auto& [source, names] : names_by_source[team]) {
+      if (is_unchanged_bootstrap_copy(sources, team, source)) {
+        // A loss of ranges needs one part, which then affects no tenant.
+        if (names_by_source[team].size() > 1) continue;
+        names.clear();
+      }
       for (const Bytes& name : names) {
         if (added_names.contains(name)) added_tenants.insert(name);
         if (removed_names.contains(name)) removed_tenants.insert(name);

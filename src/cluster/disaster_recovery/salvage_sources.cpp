@@ -159,6 +159,14 @@ LastWritableGeneration SalvageSources::find_last_writable_generation(TeamId team
                       : LastWritableGeneration{team};
 }
 
+bool SalvageSources::was_never_writable(const Team& team) const {
+  const GenerationId writable_id = find_last_writable_generation(team.id).generation;
+  return writable_id != 0 &&
+         std::ranges::any_of(state_.generations, [&](const Generation& generation) {
+           return generation.id > writable_id && generation.start_version <= team.created_version;
+         });
+}
+
 bool SalvageSources::is_newest_version_unproven() const {
   if (!metadata_.is_reset()) return false;
   std::map<TeamId, size_t> copy_counts;

@@ -71,6 +71,8 @@ class SalvageSources {
   // Returns the last generation in which `team` could take commits. That is generation 0 if the
   // team is not suspended.
   LastWritableGeneration find_last_writable_generation(TeamId team) const;
+  // Whether `team` has been suspended since its creation.
+  bool was_never_writable(const Team& team) const;
 
   // Whether teams may have existed although the metadata has none. Their members are then unknown.
   bool is_shard_map_lost() const { return metadata_.get_teams().empty() && !are_logs_current(); }

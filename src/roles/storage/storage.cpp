@@ -62,13 +62,25 @@ class StorageNode final : public StorageRole {
     if (store_.is_manifest_lost()) co_await open_copy_without_manifest();
     while (true) {
       while (!lifecycle_.is_member()) co_await run_next_action();
-      co_await race(run_member_actions(), wait_for_membership_change());
+      co_await race(run_member_actions(),
+                    race(wait_for_membership_change(), wait_until_former_copy_must_retry_logs()));
       co_await leave_team();
     }
   }
 
+  // The rebuild for another team may take hours, so the node interrupts that membership for the
+  // retry, as a restart would.
+  bool must_former_copy_retry_logs() const {
+    return lifecycle_.get_phase() == ReplicaPhase::former &&
+           lifecycle_.is_log_retry_due(get_forced_version());
+  }
+
+  Task<> wait_until_former_copy_must_retry_logs() {
+    while (!must_former_copy_retry_logs()) co_await context_.views.wait_for_change();
+  }
+
   Task<> run_member_actions() {
-    while (true) {
+    while (!must_former_copy_retry_logs()) {
       if (!host_.is_open()) host_.track_rebuild();
       co_await run_next_action();
     }
@@ -193,8 +205,18 @@ class StorageNode final : public StorageRole {
     const bool can_continue = co_await probe_logs(context_, copy.team, copy.point);
     if (!can_continue) co_return;
     CIRRUS_PROBE("a log continues a trimmed copy");
-    if (!lifecycle_.is_member()) lifecycle_.resume_membership(*store_.get_membership());
+    if (!lifecycle_.is_member()) co_await resume_stored_team();
     co_await host_.open_stored_copy();
+  }
+
+  // A plan keeps a team whose member follows the stream, so a node that has rejoined the team of
+  // its copy must keep that copy under the new membership.
+  Task<> resume_stored_team() {
+    const Membership stored = *store_.get_membership();
+    const Membership assigned = find_assigned_membership();
+    if (assigned.team == stored.team && assigned.joined_version > stored.joined_version)
+      co_await store_.confirm_membership(assigned);
+    lifecycle_.resume_membership(*store_.get_membership());
   }
 
   // A former member follows its stream only while a lossy recovery may choose its copy.

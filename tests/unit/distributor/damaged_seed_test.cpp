@@ -15,9 +15,12 @@ class DamagedSeed : public ForcedRecovery {
   static Bytes make_key(size_t index) { return fmt::format("row{:02}", index); }
   static Bytes make_value(size_t index) { return Random(index).draw_bytes(4000); }
 
+  virtual void adjust_options(ClusterOptions& /*options*/) {}
+
   void SetUp() override {
     ClusterOptions options = make_cluster_options(3);
     options.engine = EngineKind::rocksdb;
+    adjust_options(options);
     cluster.emplace(1, options);
     names.emplace_back("other");
     ASSERT_EQ(describe(cluster->run(get_database().create_tenant("other"))), "ok");
@@ -144,27 +147,50 @@ class DamagedSeed : public ForcedRecovery {
     EXPECT_EQ(read_values(), make_values("unavailable"));
   }
 
-  // `replayed_value` is set if the logs continue the copy, so that its readable rows are no loss.
+  // `current_value` is set if the copy and the logs have all commits of the team, so that its
+  // readable rows are no loss.
   void expect_loss_of_damaged_blocks(const std::set<size_t>& damaged_rows,
-                                     const std::optional<Bytes>& replayed_value = {}) {
+                                     const std::optional<Bytes>& current_value = {}) {
     ASSERT_EQ(describe(run_recover()), "ok");
     expect_suspension();
     const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
     ASSERT_EQ(losses.size(), 1);
-    ASSERT_EQ(losses[0].parts.size(), replayed_value.has_value() ? 1 : 2);
+    ASSERT_EQ(losses[0].parts.size(), current_value.has_value() ? 1 : 2);
     EXPECT_EQ(losses[0].parts[0].best_copy, std::nullopt);
     EXPECT_EQ(losses[0].parts[0].tenants, std::vector<Bytes>{"default"});
-    if (!replayed_value.has_value())
+    if (!current_value.has_value())
       EXPECT_EQ(losses[0].parts[1].best_copy, members[0]->get_address());
 
     accept_losses();
-    EXPECT_EQ(read_values(), make_values(replayed_value.value_or("old")));
+    EXPECT_EQ(read_values(), make_values(current_value.value_or("old")));
     for (int count = 0; count < 2; ++count) cluster->add_machine({kStorageOnly});
     expect_full_service();
     const std::set<size_t> missing_rows = find_missing_rows();
     EXPECT_TRUE(std::ranges::includes(missing_rows, damaged_rows));
     EXPECT_LE(missing_rows.size(), 5 * damaged_rows.size());
     EXPECT_TRUE(has_quarantined_file(*members[0]));
+  }
+
+  // The node verifies its files, because no client reads from it.
+  void damage_and_verify_first_copy() {
+    damage_row(*members[0], 50);
+    members[0]->restart();
+    run_for(2s);
+    for (uint64_t position = 0;;) {
+      auto call = cluster->get_transport().call(first_member.get_storage_endpoint(),
+                                                VerifyFileRequest{position});
+      const auto reply = cluster->run(make_task<Result<VerifyFileReply>>(std::move(call)));
+      if (!reply.is_ok()) break;
+      position = reply->next_position;
+      ASSERT_NE(position, 0);
+    }
+  }
+
+  void configure_cluster(ConfigureRequest request) {
+    request.configuration_version = cluster->inspect().view->state.configuration.version;
+    auto call = cluster->get_transport().call(
+        {cluster->inspect().view->controller, kControllerService}, request);
+    ASSERT_TRUE(cluster->run(make_task<Result<ConfigureRequest::Reply>>(std::move(call))).is_ok());
   }
 
   NodeInfo first_member;
@@ -174,7 +200,7 @@ class DamagedSeed : public ForcedRecovery {
 TEST_F(DamagedSeed, SoleCopyServesItsReadableRowsOnceTheLossIsAccepted) {
   salvage_sole_copy();
   expect_suspension();
-  expect_loss_of_damaged_blocks({50});
+  expect_loss_of_damaged_blocks({50}, "old");
 }
 
 // The flush that makes the source durable starts a compaction, which finds the damage.
@@ -195,7 +221,7 @@ TEST_F(DamagedSeed, SoleCopyIsUsableAfterARestart) {
   salvage_sole_copy();
   members[0]->crash();
   members[0]->restart();
-  expect_loss_of_damaged_blocks({50});
+  expect_loss_of_damaged_blocks({50}, "old");
 }
 
 TEST_F(DamagedSeed, SoleCopyIsUsableIfAReadHasFoundTheDamage) {
@@ -216,7 +242,7 @@ TEST_F(DamagedSeed, DamageAfterTheListingNeedsAnotherAcceptance) {
   ASSERT_TRUE(cluster->get_world().run_until([&] { return *is_planned; }, 60s));
   damage_row(*members[0], 20);
   run_for(kPersistenceDelay);
-  expect_loss_of_damaged_blocks({20, 50});
+  expect_loss_of_damaged_blocks({20, 50}, "old");
 }
 
 TEST_F(DamagedSeed, IntactCopyOfTheSameVersionSuppliesAllRanges) {
@@ -393,7 +419,7 @@ TEST_F(DamagedSeed, CopyOfAFormerMemberSuppliesItsReadableRows) {
   // The node has read no row, so the first plan takes its copy for intact.
   ASSERT_EQ(describe(run_recover()), "ok");
   accept_losses();
-  expect_loss_of_damaged_blocks({50});
+  expect_loss_of_damaged_blocks({50}, "old");
 }
 
 TEST_F(DamagedSeed, CopyThatWasDamagedWhenItLeftItsTeamSuppliesItsReadableRows) {
@@ -401,21 +427,8 @@ TEST_F(DamagedSeed, CopyThatWasDamagedWhenItLeftItsTeamSuppliesItsReadableRows) 
   Process* spare = cluster->add_machine({kStorageOnly}).nodes.front();
   const ProcessList new_members{members[1], members[2], spare};
   network.partition({members[0]}, new_members);
-  damage_row(*members[0], 50);
-  members[0]->restart();
-  run_for(2s);
-  for (uint64_t position = 0;;) {
-    auto call = cluster->get_transport().call(first_member.get_storage_endpoint(),
-                                              VerifyFileRequest{position});
-    const auto reply = cluster->run(make_task<Result<VerifyFileReply>>(std::move(call)));
-    if (!reply.is_ok()) break;
-    position = reply->next_position;
-    ASSERT_NE(position, 0);
-  }
-  auto drain =
-      cluster->get_transport().call({cluster->inspect().view->controller, kControllerService},
-                                    ConfigureRequest{.nodes_to_drain = {first_member.id}});
-  ASSERT_TRUE(cluster->run(make_task<Result<ConfigureRequest::Reply>>(std::move(drain))).is_ok());
+  damage_and_verify_first_copy();
+  configure_cluster({.nodes_to_drain = {first_member.id}});
   cluster->find_role(RoleKind::log).restart();
   run_for(2 * kPersistenceDelay);
   ASSERT_EQ(get_metadata().find_team_of_node(first_member.id), nullptr);
@@ -423,6 +436,95 @@ TEST_F(DamagedSeed, CopyThatWasDamagedWhenItLeftItsTeamSuppliesItsReadableRows) 
   network.heal();
   for (int count = 0; count < 3; ++count) cluster->add_machine({kStorageOnly});
   expect_loss_of_damaged_blocks({50});
+}
+
+// The first member cannot reach the later members of its team, so it keeps its copy.
+class ReassignedMember : public DamagedSeed {
+ protected:
+  void adjust_options(ClusterOptions& options) override {
+    options.roles.distributor->max_moves_per_team = 0;
+    options.roles.log->fenced_cache_lifetime = 1h;
+  }
+
+  void SetUp() override {
+    DamagedSeed::SetUp();
+    later_members = {members[1], members[2], cluster->add_machine({kStorageOnly}).nodes.front()};
+    cluster->get_world().get_network().partition({members[0]}, later_members);
+  }
+
+  void reassign_first_member() {
+    configure_cluster({.nodes_to_drain = {first_member.id}});
+    run_for(kPersistenceDelay);
+    ASSERT_EQ(get_metadata().find_team_of_node(first_member.id), nullptr);
+    configure_cluster({.nodes_to_undrain = {first_member.id}});
+    for (int count = 0; count < 2; ++count) cluster->add_machine({kStorageOnly});
+    run_for(15s);
+    const Metadata metadata = get_metadata();
+    const Team* team = metadata.find_team_of_node(first_member.id);
+    ASSERT_NE(team, nullptr);
+    ASSERT_NE(team->id, get_owner("default"));
+  }
+
+  // The caches of the logs still have the stream after the first member's copy.
+  void lose_team_after_a_commit() {
+    write_values("new");
+    for (Process* node : later_members) node->crash();
+    cluster->get_world().get_network().heal();
+  }
+
+  ProcessList later_members;
+};
+
+TEST_F(ReassignedMember, DamagedCopySuppliesItsReadableRowsWithTheLoggedCommits) {
+  damage_and_verify_first_copy();
+  reassign_first_member();
+  lose_team_after_a_commit();
+  cluster->add_machine({kStorageOnly});
+  expect_loss_of_damaged_blocks({50}, "new");
+}
+
+// The node fails between the extraction and the application, so that its readable rows become an
+// intact but incomplete copy that replays the logs after each later plan.
+TEST_F(ReassignedMember, LossIsListedOnceAnIncompleteCopyHasReplayedTheLogs) {
+  damage_and_verify_first_copy();
+  reassign_first_member();
+  lose_team_after_a_commit();
+  cluster->add_machine({kStorageOnly});
+  ASSERT_EQ(describe(run_recover()), "ok");
+  const auto is_extracted = std::make_shared<bool>(false);
+  cluster->get_world().get_trace().add_observer(
+      [is_extracted](const TraceEvent& event) { *is_extracted |= event.name == "storage_opened"; });
+  ASSERT_EQ(accept_reported_losses(*cluster).size(), 1);
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return *is_extracted; }, 30s));
+  members[0]->crash();
+  run_for(kPersistenceDelay);
+  members[0]->restart();
+  expect_loss_of_damaged_blocks({50}, "new");
+}
+
+TEST_F(ReassignedMember, IntactCopyServesTheTeamThatItHasRejoined) {
+  configure_cluster({.nodes_to_drain = {first_member.id}});
+  run_for(kPersistenceDelay);
+  ASSERT_EQ(get_metadata().find_team_of_node(first_member.id), nullptr);
+  configure_cluster({.nodes_to_undrain = {first_member.id}});
+  later_members.back()->crash();
+  run_for(10s);
+  ASSERT_NE(get_metadata().find_team_of_node(first_member.id), nullptr);
+  lose_team_after_a_commit();
+  ASSERT_EQ(describe(run_recover()), "ok");
+  EXPECT_EQ(read_values(), make_values("new"));
+  EXPECT_EQ(find_missing_rows(), std::set<size_t>());
+}
+
+TEST_F(ReassignedMember, IntactCopyKeepsTheLoggedCommits) {
+  reassign_first_member();
+  lose_team_after_a_commit();
+  ASSERT_EQ(describe(run_recover()), "ok");
+  EXPECT_TRUE(fetch_reported_losses(*cluster).empty());
+  EXPECT_EQ(read_values(), make_values("new"));
+  EXPECT_EQ(find_missing_rows(), std::set<size_t>());
+  for (int count = 0; count < 3; ++count) cluster->add_machine({kStorageOnly});
+  expect_full_service();
 }
 
 TEST_F(DamagedSeed, NoAcceptancePrecedesAScanThatEndsWithoutSpace) {

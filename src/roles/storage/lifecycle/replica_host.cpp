@@ -243,7 +243,11 @@ CopyDescription ReplicaHost::describe_closed_copy(const DescribeCopyRequest& req
   CopyDescription copy = scanned_copy != nullptr ? *scanned_copy : lifecycle_.get_stale_copy();
   if (scanned_copy != nullptr && store_.lacks_conversion_space())
     copy = {.lacks_conversion_space = true};
-  copy.is_scan_pending = scanned_copy == nullptr && lifecycle_.is_first_scan_pending();
+  // A bootstrap verifies all rows, so it also tells whether the copy is damaged.
+  const bool is_bootstrap_pending =
+      context_.views.get() != nullptr && is_bootstrap_copy() && !is_lossy_recovery_pending();
+  copy.is_scan_pending =
+      is_bootstrap_pending || (scanned_copy == nullptr && lifecycle_.is_first_scan_pending());
   if (copy.is_scan_pending) copy.team = store_.get_membership().value_or(Membership()).team;
   copy.is_durable = copy.state == CopyDescription::State::stranded;
   copy.is_replayable =

@@ -173,10 +173,7 @@ Duration ReplicaLifecycle::get_rebuild_delay() const {
   return apply_backoff(kMinRebuildDelay, failed_round_count_, kMaxRebuildDelay);
 }
 
-// A node that has joined another team may be busy with its rebuild for hours.
-bool ReplicaLifecycle::retries_logs() const {
-  return phase_ == trimmed || (phase_ == former && !is_member());
-}
+bool ReplicaLifecycle::retries_logs() const { return phase_ == trimmed || phase_ == former; }
 
 bool ReplicaLifecycle::is_log_retry_due(Version forced_version) const {
   return retries_logs() && retried_forced_version_ < forced_version;

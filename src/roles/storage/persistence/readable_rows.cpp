@@ -1,6 +1,7 @@
 #include "roles/storage/persistence/readable_rows.h"
 
 #include <algorithm>
+#include <set>
 
 namespace cirrus::storage {
 namespace {
@@ -61,6 +62,25 @@ Bytes find_unreadable_range_end(Engine& engine, const Bytes& begin) {
   return end;
 }
 
+// A block of a new table spans many tenants, but the table's range filter lets a read skip it for
+// those that have no key in it. Returns the first tenant boundary in `range` that is readable.
+std::optional<Bytes> find_readable_tenant_boundary(Engine& engine, const KeyRange& range,
+                                                   std::vector<TenantId> tenants) {
+  for (uint64_t number = 0; number < kOutcomeBucketCount; ++number)
+    tenants.push_back(make_tenant_id(number));
+  std::set<Bytes> boundaries;
+  for (const TenantId tenant : tenants) {
+    for (const TenantId id : {tenant, tenant + 1}) {
+      Bytes key = make_absolute_key(id, {});
+      if (key > range.begin && key < range.end) boundaries.insert(std::move(key));
+    }
+  }
+  for (const Bytes& key : boundaries) {
+    if (is_readable_from(engine, key)) return key;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 KeyRange extend_to_shard_boundaries(KeyRange range) {
@@ -110,6 +130,11 @@ Status ReadableRowScan::skip_unreadable_range() {
   }
   KeyRange range{position_, find_unreadable_range_end(*source_.engine, position_)};
   if (should_align_ranges_) {
+    // The other half of the limit remains for whole damaged blocks.
+    if (unreadable_range_count_ < kMaxUnreadableRangeCount / 2) {
+      range.end = find_readable_tenant_boundary(*source_.engine, range, source_.tenants)
+                      .value_or(range.end);
+    }
     range = extend_to_shard_boundaries(std::move(range));
     last_batch_.cleared_ranges.push_back({range.begin, range.end});
   }

@@ -118,7 +118,10 @@ Task<Status> ReplicaStore::recover_from_lost_manifest(bool is_manifest_damaged) 
 }
 
 Task<> ReplicaStore::confirm_membership(Membership membership) {
-  return switch_to({membership, manifest_->engine_id});
+  return switch_to({.membership = membership,
+                    .engine_id = manifest_->engine_id,
+                    .branch_version = manifest_->branch_version,
+                    .extraction_version = manifest_->extraction_version});
 }
 
 Task<Result<StoredReplica>> ReplicaStore::open_copy(bool should_verify) {
