@@ -102,8 +102,10 @@ struct ChainState {
   std::optional<RunningPass> running_pass;
   uint64_t bytes_since_pass = 0;       // Of mutations and manifests, since a pass last began.
   SequenceNumber oldest_sequence = 0;  // Retention has deleted all earlier manifests.
+  // Retention will remove the versions before the end of this pass, so a status omits them already.
+  std::optional<CompletedPass> announced_first_pass;
   CIRRUS_FIELDS((1, windows), (2, completed_pass), (3, running_pass), (4, bytes_since_pass),
-                (5, oldest_sequence));
+                (5, oldest_sequence), (6, announced_first_pass));
 };
 
 // It has every committed mutation and change of tenants in (begin_version, end_version], once. The

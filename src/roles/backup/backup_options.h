@@ -26,7 +26,7 @@ struct BackupOptions {
   Duration min_snapshot_interval = 10min;
   Duration max_snapshot_interval = 24h;
 
-  // Retention shortens the windows at this interval, and deletes their objects one interval later.
+  // The time between the steps of retention: announcing, shortening the windows, and deleting.
   Duration retention_interval = 30s;
 };
 

@@ -1,5 +1,6 @@
 #include "roles/backup/manager.h"
 
+#include "backup/chain_rules.h"
 #include "base/probe.h"
 #include "roles/backup/chain_writer.h"
 
@@ -46,7 +47,8 @@ BackupProgress Manager::get_progress() const {
   if (!progress.error.has_value()) progress.error = context_.retention_error;
   if (!context_.manifest.has_value()) return progress;
 
-  const ChainState& state = context_.manifest->state;
+  ChainState state = context_.manifest->state;
+  if (state.announced_first_pass.has_value()) shorten_windows(state, *state.announced_first_pass);
   for (const Window& window : state.windows) progress.windows.push_back(window.get_bounds());
   if (!state.windows.empty()) {
     const UnixTime time =

@@ -19,6 +19,11 @@ Retention::Retention(ManagerContext& context, const Repository& repository)
 }
 
 void Retention::update_state(ChainState& state) const {
+  if (chosen_pass_.has_value() &&
+      chosen_pass_->last_sequence >
+          state.announced_first_pass.value_or(CompletedPass()).last_sequence) {
+    state.announced_first_pass = chosen_pass_;
+  }
   if (first_pass_.has_value()) shorten_windows(state, *first_pass_);
   state.oldest_sequence = std::max(state.oldest_sequence, oldest_sequence_);
 }
@@ -27,8 +32,11 @@ Task<> Retention::run_periodically() {
   oldest_sequence_ = context_.get_manifest().state.oldest_sequence;
   while (true) {
     const SequenceNumber end_sequence = find_first_needed_sequence(context_.get_manifest());
+    const std::optional<CompletedPass> announced_pass =
+        context_.get_manifest().state.announced_first_pass;
     const Status choice = co_await choose_first_pass();
     co_await sleep_for(context_.options.retention_interval);
+    first_pass_ = announced_pass;
     const Status deletion = co_await delete_objects_before(end_sequence);
     const Status& status = choice.is_ok() ? deletion : choice;
     context_.retention_error.reset();
@@ -46,14 +54,14 @@ Task<Status> Retention::choose_first_pass() {
   const auto window = std::ranges::find_if(
       windows, [time](const Window& candidate) { return candidate.latest_time > time; });
   CIRRUS_ASSERT(window != windows.end(), "the retention is not positive");
-  first_pass_ = window->first_pass;
+  chosen_pass_ = window->first_pass;
   if (window->first_pass.end.time > time) co_return Status();
 
   Result<Manifest> manifest = co_await repository_.find_manifest(
       *window, [time](const Manifest& probed) { return probed.get_end_time() > time; });
   if (manifest.is_ok()) manifest = co_await repository_.read_manifest(manifest->sequence - 1);
   CIRRUS_CO_RETURN_IF_ERROR(manifest);
-  first_pass_ = manifest->state.completed_pass;
+  chosen_pass_ = manifest->state.completed_pass;
   co_return Status();
 }
 

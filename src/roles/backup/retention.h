@@ -5,8 +5,10 @@
 
 namespace cirrus::backup {
 
-// Removes what is older than the configured retention, in two steps: a manifest first shortens the
-// windows, and their objects are deleted at least one retention_interval later.
+// Removes what is older than the configured retention, in three steps that are at least one
+// retention_interval apart: a manifest announces the new first pass, another shortens the windows,
+// and their objects are deleted. So a version that a status lists stays restorable for that long,
+// even if the manager has not yet learned of the newest manifest.
 //
 // Invariant: it deletes nothing that a window or the running pass needs, and nothing at all while a
 // restore into this cluster is running. The last window is never removed.
@@ -26,7 +28,8 @@ class Retention {
 
   ManagerContext& context_;
   const Repository& repository_;
-  std::optional<CompletedPass> first_pass_;
+  std::optional<CompletedPass> chosen_pass_;
+  std::optional<CompletedPass> first_pass_;  // It was announced at least one interval ago.
   SequenceNumber oldest_sequence_ = 0;
   TaskGroup tasks_;
 };

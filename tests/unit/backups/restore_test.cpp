@@ -265,6 +265,22 @@ TEST_F(Restore, RetentionBoundsTheStoreAndKeepsItsWholePeriod) {
   EXPECT_EQ(describe(restore_copy({expired_version})), "not_restorable");
 }
 
+TEST_F(Restore, AVersionThatTheStatusListsStaysRestorableForARetentionInterval) {
+  options.roles.backup->retention_interval = 2s;
+  start_cluster();
+  start_backup(3s);
+  const backup::Repository repository =
+      *cluster->run(backup::Repository::open_existing(get_database().get_runtime(), store));
+  std::set<Version> listed_versions;
+  for (int round = 0; round < 20; ++round) {
+    const Version version = get_status().progress.windows.front().earliest_version;
+    listed_versions.insert(version);
+    run_for(1500ms);
+    EXPECT_EQ(describe(cluster->run(plan_restore(repository, {version})).to_status()), "ok");
+  }
+  EXPECT_GT(listed_versions.size(), 3);
+}
+
 TEST_F(Restore, RetentionDeletesNothingThatARunningRestoreNeeds) {
   options.roles.backup->retention_interval = 2s;
   start_cluster();
