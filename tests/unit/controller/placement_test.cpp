@@ -13,7 +13,7 @@ class PlacementTest : public RegistryFixture {
   // Makes `view` that of a new generation whose roles report as healthy.
   void start_generation() {
     const GenerationRoles roles = *place_generation();
-    view.state.generations = {{.log_groups = roles.log_groups}};
+    view.state.generations = {{.start_version = 1, .log_groups = roles.log_groups}};
     view.transaction_roles = roles.transaction_roles;
     registry.set_log_groups(roles.log_groups);
     review.emplace(registry, options, 0, random);
@@ -423,7 +423,7 @@ class PlacementAfterLackOfSpace : public PlacementTest {
   }
 
   bool is_log_placed_on(NodeId node) {
-    view.state.generations = {{.log_groups = place_generation()->log_groups}};
+    view.state.generations = {{.start_version = 1, .log_groups = place_generation()->log_groups}};
     return get_log_nodes().contains(node);
   }
 };
