@@ -74,11 +74,21 @@ The scenario `restore` then lost rows in 5 of 400 seeds. A copy replayed a move 
 last, because a seed also drops outdated ones, so the plan chose the older copy. Rows that no salvage can have dropped now rank at the version before their move, and those seeds pass.
 Two tests of `ReplayedDeletion` expected such rows to be listed with an unknown age, and now expect an age.
 
+## Deleted rows of a move
+
+Seeds 508, 615 and 790 of `disaster` lost rows before 565dbeb0. In 615, the destination confirmed the move with a copy that was durable only at its fetch, 5 s before the move ended. The source
+deleted its rows, and the destination restarted beside an older log. An owner now confirms dropped rows only once it is durable at their `dropped_version`. The source waits for its own flush too,
+because its disk shows the rows as a current copy until then. The space of a move is free after two read windows instead of one, so `AppliesConcurrentAtomicOperationsOnce` waits 14 s instead of 7 s.
+
+| Attempt | Result |
+|---|---|
+| Require the flush only for a deletion that frees space | A range that returns at once still lost its rows: `FormerOwnerKeepsItsRowsIfTheRangeReturns`. |
+| Always wait for the source's own flush | A full source never deleted the rows that blocked its batch: `MoveFromAFullDisk`. |
+| Require the flush for every deleted copy | It passed seeds 500 to 800, but would delay each member transfer by a read window. The teammates already follow the same stream. |
+| Leave `status` unchanged | It advised `recover` for 5 s after the removal of a team. It now omits a former member's outdated copy while the cluster is available, as it does a joiner's. |
+
 ## Left open
 
-- **Deleted rows of a move** (`disaster` seeds 508, 615 and 790 of 500 to 800, before 565dbeb0). In 615, the destination confirmed the move with a copy that was durable only at its fetch,
-  5 s before the move ended. It then restarted beside an older log. By reading, the source had cleared the rows in memory, while its disk, which the oracle reads, still had them.
-  A fix would make `confirm_other_copies` require a copy that is durable at `dropped_version`. That delays the freeing of space by a flush, and was not tried.
 - The plan predicts the later shard controls of a replay from the metadata, and a trim of returned logs only for a copy that has reached the fork. A wrong prediction voids it.
 - From reading: if an old log ends within a copy's unconfirmed batches, committing up to the newest version makes that copy keep all of them. The plan is then void before any log is given up.
 - A tenant that was created in the last 250 ms before a power loss may be in no file. A copy persists it only after the read window of 5 s, which the delay of the files exceeds from about 475,000 tenants on.

@@ -385,11 +385,17 @@ class HealthAssessment {
            });
   }
 
+  // A former member keeps its copy until the owners of its ranges have persisted their moves.
+  bool is_deleting_copy(const StorageProgress& copy) const {
+    return status_.is_available && copy.team == kNoTeam && !copy.may_hold_lost_commits;
+  }
+
   void check_unused_data() {
     for (const ObservedNode& node : status_.nodes) {
       if (!node.is_alive) continue;
       const NodeReport& report = node.report;
-      if (report.storage && report.storage->is_stranded && !is_replacing_copy(report.node.id)) {
+      if (report.storage && report.storage->is_stranded && !is_replacing_copy(report.node.id) &&
+          !is_deleting_copy(*report.storage)) {
         add_problem(
             "Node {} holds a stranded copy, which the logs cannot continue; if a team stays "
             "without a replica, run `cirruskv recover --accept-data-loss`",

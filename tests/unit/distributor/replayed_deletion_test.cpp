@@ -40,12 +40,13 @@ class ReplayedDeletion : public testing::Test {
   }
 
   template <typename Request>
-  void send_request(const rpc::Endpoint& endpoint, const Request& request) {
+  void send_request(const rpc::Endpoint& endpoint, const Request& request,
+                    Duration later_duration = 20s) {
     using Outcome = Result<typename Request::Reply>;
     const Outcome reply =
         cluster.run(make_task<Outcome>(cluster.get_transport().call(endpoint, request)));
     ASSERT_EQ(describe(reply.to_status()), "ok");
-    cluster.get_world().run_for(20s);
+    cluster.get_world().run_for(later_duration);
   }
 
   rpc::Endpoint get_controller() {
@@ -112,6 +113,56 @@ TEST_F(ReplayedDeletion, OfAMembershipKeepsTheLastCopy) {
   EXPECT_TRUE(fetch_reported_losses(cluster).empty());
   ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
   for (const char* key : {"key", "later key"}) EXPECT_EQ(*cluster.get_value(key), "value");
+}
+
+// The last commit before a move's end is on no disk of the destination until that persists again.
+class DeletionAfterAMove : public ReplayedDeletion {
+ protected:
+  void move_range_with_late_commit() {
+    const AssignShard move{range, {teams[0].id, teams[1].id}};
+    send_request(cluster.inspect().view->transaction_roles.sequencer.get_endpoint(),
+                 ProposeDeltaRequest{{get_metadata().get_version(), {move}}}, 2s);
+    ASSERT_EQ(describe(cluster.set_value("late key", "value")), "ok");
+    ASSERT_EQ(get_owner(), teams[0].id);
+    for (int poll_count = 0; get_owner() != teams[1].id; ++poll_count) {
+      ASSERT_LT(poll_count, 200);
+      cluster.get_world().run_for(100ms);
+    }
+  }
+
+  ProcessList list_members(size_t team_index) {
+    ProcessList members;
+    for (const TeamMember& member : teams[team_index].members)
+      members.push_back(&cluster.get_process(member.node.address));
+    return members;
+  }
+
+  void expect_recovery_from_source() {
+    for (Process* member : list_members(1)) member->lose_power();
+    cluster.get_world().run_for(20s);
+    ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
+    cluster.get_world().run_for(20s);
+    accept_reported_losses(cluster);
+    const Result<std::optional<Bytes>> value = cluster.get_value("late key");
+    ASSERT_EQ(describe(value.to_status()), "ok");
+    EXPECT_EQ(*value, "value");
+  }
+};
+
+TEST_F(DeletionAfterAMove, WaitsUntilTheDestinationHasPersistedTheMove) {
+  move_range_with_late_commit();
+  cluster.get_world().run_for(4s);
+  for (Process* member : list_members(1)) member->stall_disk(1h);
+  cluster.get_world().run_for(3s);
+  expect_recovery_from_source();
+}
+
+TEST_F(DeletionAfterAMove, WaitsUntilTheSourceHasPersistedTheMove) {
+  move_range_with_late_commit();
+  cluster.get_world().run_for(4s);
+  for (Process* member : list_members(0)) member->stall_disk(4s);
+  cluster.get_world().run_for(3s);
+  expect_recovery_from_source();
 }
 
 }  // namespace

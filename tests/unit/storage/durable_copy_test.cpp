@@ -88,6 +88,72 @@ TEST_F(DurableCopy, FormerMemberReportsThatItsDamagedCopyMayHoldLostCommits) {
   EXPECT_TRUE(progress.may_hold_lost_commits);
 }
 
+// A range with a recent commit moves to kOtherTeam, whose disks stall after the fetch. Only the
+// disks of kTeam can then have that commit if the logs are lost.
+class UnflushedMove : public StorageFixture {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    set("key", "old");
+    log_.append_delta({AssignShard{range_, {kTeam, kOtherTeam}}});
+    world_.run_for(2 * kPersistenceDelay);
+    for (const size_t index : {2, 3}) nodes_[index].process->stall_disk(1h);
+    set("key", "new");
+    log_.append_delta({AssignShard{range_, {kOtherTeam}}});
+  }
+
+  // Whether the rows of the former owner include those from before the move.
+  bool has_former_rows() {
+    const Result<CopyDescription> copy = call(0, DescribeCopyRequest{});
+    return std::ranges::any_of(copy->ranges, [&](const HeldRange& held) {
+      const bool is_refetched =
+          copy->state == CopyDescription::State::following && held.dropped_version == 0;
+      return held.is_complete && !is_refetched && held.range.contains(range_.begin);
+    });
+  }
+
+  void expect_deletion_only_after_flush() {
+    world_.run_for(2 * kPersistenceDelay);
+    EXPECT_TRUE(has_former_rows());
+    for (const size_t index : {2, 3}) nodes_[index].process->stall_disk(0s);
+    world_.run_for(kPersistenceDelay);
+    EXPECT_FALSE(has_former_rows());
+  }
+
+  KeyRange range_{"", Bytes(kAbsoluteKeyEnd)};
+};
+
+TEST_F(UnflushedMove, FormerOwnerKeepsItsRows) { expect_deletion_only_after_flush(); }
+
+TEST_F(UnflushedMove, FormerOwnerKeepsItsRowsIfTheRangeReturns) {
+  log_.append_delta({AssignShard{range_, {kOtherTeam, kTeam}}});
+  expect_deletion_only_after_flush();
+}
+
+TEST_F(UnflushedMove, MemberOfARemovedTeamKeepsItsEngine) {
+  world_.run_for(kPersistenceDelay);
+  log_.append_delta({RemoveTeam{kTeam}});
+  expect_deletion_only_after_flush();
+}
+
+using MoveFromAFullDisk = StorageFixture;
+
+// The batch before the move can never be written, unless it includes the deletion of its rows.
+TEST_F(MoveFromAFullDisk, EndsTheWaitOfABatchForSpace) {
+  start_cluster();
+  world_.run_for(kPersistenceDelay);
+  simulator::DiskDevice& device = nodes_[0].process->get_device();
+  device.capacity_bytes = device.image.get_used_bytes() + 40 * kKibibyte;
+  const Version blocked_version = set("key", Random(1).draw_bytes(90'000));
+  const KeyRange range = get_tenant_range(tenant_);
+  log_.append_delta({AssignShard{range, {kTeam, kOtherTeam}}});
+  world_.run_for(2 * kPersistenceDelay);
+  ASSERT_LT(nodes_[0].role->get_progress().durable_version, blocked_version);
+  const Version version = log_.append_delta({AssignShard{range, {kOtherTeam}}});
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, version);
+}
+
 // Node 0 leaves kTeam for kOtherTeam. The parameter tells whether its sources fail during the copy.
 class TransferredMember : public StorageFixture, public testing::WithParamInterface<bool> {};
 

@@ -44,7 +44,8 @@ TEST_F(ShardMoves, AppliesConcurrentAtomicOperationsOnce) {
   EXPECT_EQ(scan(2), expected);
   EXPECT_EQ(scan(3), expected);
   EXPECT_EQ(scan(0), "wrong_shard");
-  world_.run_for(kPersistenceDelay);
+  // The new owners persist the move, and only then the former owner its deletion.
+  world_.run_for(2 * kPersistenceDelay);
   EXPECT_EQ(nodes_[0].role->get_progress().stored_bytes, 0);
 }
 

@@ -31,6 +31,7 @@ Task<bool> query_team(RoleContext context, TeamId team_id, ConfirmCopyRequest re
   const Team* team = context.metadata.get_metadata().find_team(team_id);
   if (team == nullptr) co_return false;
   const bool is_final = purpose == DeletionPurpose::free_space;
+  const Version min_row_version = request.min_durable_version;
   std::set<std::string> zones;
   Confirmations confirmations;
   std::vector<std::pair<NodeInfo, Version>> min_durable_versions;
@@ -42,7 +43,8 @@ Task<bool> query_team(RoleContext context, TeamId team_id, ConfirmCopyRequest re
   };
   for (const TeamMember& member : team->members) {
     if (member.node.id == context.node.id || (is_final && member.is_released())) continue;
-    if (is_final) request.min_durable_version = member.retention_version - 1;
+    if (is_final)
+      request.min_durable_version = std::max(min_row_version, member.retention_version - 1);
     zones.insert(member.node.zone);
     min_durable_versions.emplace_back(member.node, request.min_durable_version);
     start_query(context.transport.call(member.node.get_storage_endpoint(), request), member.node);
@@ -73,8 +75,11 @@ Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> rang
                                 DeletionPurpose purpose) {
   std::map<std::pair<TeamId, TeamId>, std::vector<KeyRange>> ranges_by_teams;
   const RangeMap<Shard>& shards = context.metadata.get_metadata().get_shards();
+  Version min_durable_version = 0;
   for (const HeldRange& held : ranges) {
     if (!held.is_complete) continue;
+    // Until the owners persist a move, only the dropped rows and the logs have its last commits.
+    min_durable_version = std::max(min_durable_version, held.dropped_version);
     for (const auto shard : shards.find_intersecting(held.range.begin, held.range.end)) {
       // A move may wait for this node's new copy while the owner has no live member.
       const TeamId destination =
@@ -85,7 +90,7 @@ Task<bool> confirm_other_copies(RoleContext context, std::vector<HeldRange> rang
   }
   for (auto& [teams, owned_ranges] : ranges_by_teams) {
     const auto [owner, destination] = teams;
-    const ConfirmCopyRequest request{std::move(owned_ranges), version};
+    const ConfirmCopyRequest request{std::move(owned_ranges), version, min_durable_version};
     bool is_confirmed = co_await query_team(context, owner, request, purpose);
     if (!is_confirmed && destination != kNoTeam) {
       is_confirmed = co_await query_team(context, destination, request, purpose);

@@ -103,6 +103,8 @@ Task<Result<rpc::Empty>> ShardService::handle_await_range_durable(
 }
 
 Result<rpc::Empty> ShardService::handle_confirm_copy(const ConfirmCopyRequest& request) {
+  if (request.min_durable_version <= state_.versions.get_applied())
+    state_.versions.request_durability(request.min_durable_version);
   bool has_copy =
       state_.versions.is_following_stream() && state_.versions.get_committed() >= request.version;
   for (const KeyRange& range : request.ranges) {

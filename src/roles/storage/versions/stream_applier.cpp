@@ -405,6 +405,11 @@ Task<> StreamApplier::delete_dropped_rows() {
     const std::vector<HeldRange> shards = list_dropped_shards();
     if (shards.empty()) co_await shards_changed_.wait();
     for (const HeldRange& shard : shards) {
+      // A recovery plan may need the rows for as long as the disk shows them as a current copy.
+      // A batch that waits for space is the exception, because it may need this deletion.
+      state_.versions.request_durability(shard.dropped_version);
+      const bool is_persisted = state_.versions.get_durable() >= shard.dropped_version;
+      if (!is_persisted && !state_.memory.is_batch_awaiting_space()) continue;
       const std::vector<HeldRange> ranges{shard};
       const bool is_returning = state_.shards.get_latest().has_copy_state(
           shard.range.begin, shard.range.end, CopyState::incomplete);
