@@ -36,3 +36,8 @@ If the first copy of a new team is damaged only outside its rows (1 of 600 seeds
 - A loss that names a tenant permits the loss of any earlier row of it that no present disk holds. The listed number of seconds is not compared.
 - Quarantined copies and the rows of dropped ranges do not count as present.
 - A rollback that no present disk reveals needs no `recover`, so its rows are exempt from the listing.
+
+## Open
+
+At 73332502, seed 7100439 of `lost-disks` fails (1 of 637 fresh seeds): a loss lists a tenant that a copy of another team and the logs hold completely. The listed
+versions are within 50 ms of the team's loss, which suggests shard moves at that moment. It is not diagnosed.
