@@ -59,4 +59,4 @@ The reads include the indexes, of which a restore reads about 1.5 KB for each se
 - Small objects are not merged, so a restore reads one manifest for each second since its pass began, twice.
 - Retention does not know of a restore into another cluster, which then fails on a missing object.
 - The `*.tmp` file of a writer that crashed is never deleted.
-- Only SeaweedFS over plain HTTP was tested. No test covers HTTPS or a session token. Retention on S3 was checked once by a script, because it needs over a minute.
+- Only SeaweedFS was tested, and no server has accepted a session token. Retention on S3 was checked once by a script, because it needs over a minute.

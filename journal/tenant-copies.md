@@ -18,9 +18,23 @@ A copy of one tenant must have one version while the tenant is written, must nee
   own batch has that same version, and conflicts with neither check. The next check now begins one version earlier.
 - The removal of a tenant cleared its rows only if it had a staging name. `RemoveTenant` now says so itself, which `delete --force` uses too.
 
+## Measured
+
+Single runs on `local start`'s default cluster, on 4 cores of a busy 32-core machine. The load was `bench --tenants 1 --rate 3000`, in the copied tenant.
+
+| Command | Load | Tenant | Result | Peak memory of the command |
+|---|---|---|---|---|
+| `export` | No | 987 MB | 16.1 s | 41 MiB |
+| `import` | No | 987 MB | 11.8 s | 119 MiB |
+| `clone` | For its first 97 s | 987 MB | 101 s | 113 MiB |
+| `export` | Yes | 330 MB | 6 to 9 s | |
+| `clone` | Yes | 330 MB | 7 MB/s | |
+
+An export under load reads several times faster than the clone, so the clone's commits limit it. The fair shares of the commit proxies are the likely cause; that was not confirmed.
+
 ## Not done
 
 - The import has never run against FoundationDB itself, of which no build was available. The test's source is a second CirrusKV cluster behind the same C API.
 - It reads no FoundationDB tenant, and a recovery of the source fails it.
 - A repeated clone or export begins again, because the logs keep its mutations for only 60 s.
-- The speed of a clone is not measured.
+- A storage node charges a page at most `fetch_page_bytes` (256 KiB), so a step of 2 MiB uses more than its share of the transfer rate.

@@ -93,8 +93,10 @@ class FaultyProxy(http.server.ThreadingHTTPServer):
     DISCONNECT = (0, b"")
     request_queue_size = 128
 
-    def __init__(self, server_port):
+    def __init__(self, server_port, tls_context=None):
         super().__init__(("127.0.0.1", find_free_ports(1)), ProxyRequest)
+        if tls_context is not None:
+            self.socket = tls_context.wrap_socket(self.socket, server_side=True)
         self.upstream_port = server_port
         self.intercept = lambda request: None
         threading.Thread(target=self.serve_forever, daemon=True).start()

@@ -5,6 +5,8 @@ import os
 import random
 import re
 import signal
+import ssl
+import subprocess
 import threading
 import time
 
@@ -193,6 +195,41 @@ def test_killed_restore_continues_when_it_is_repeated(small_cluster, proxy, url)
     assert read_large_rows(small_cluster, "copy", 400) == read_large_rows(
         small_cluster, "shop", 400
     )
+
+
+def test_https_needs_a_trusted_certificate(
+    small_cluster, server, proxy, url, tmp_path, monkeypatch
+):
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", "/CN=test"]
+    command += ["-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key, "-out", certificate]
+    subprocess.run(command, check=True, capture_output=True)
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls_context.load_cert_chain(certificate, key)
+    tls_proxy = FaultyProxy(server.port, tls_context)
+    try:
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"https://127.0.0.1:{tls_proxy.server_port}")
+        assert "certificate" in get_refusal(small_cluster, "backup", "start", url)
+        monkeypatch.setenv("AWS_CA_BUNDLE", str(certificate))
+        tenant = ModeledTenant(small_cluster, "shop")
+        small_cluster.run("backup", "start", url)
+        tenant.commit_transactions(20)
+        check_restore(small_cluster, tenant, url, max(tenant.commits))
+    finally:
+        tls_proxy.stop()
+
+
+def test_session_token_is_sent_and_signed(small_cluster, proxy, url, monkeypatch):
+    requests = []
+    proxy.intercept = lambda request: requests.append(request.headers) or make_error_response(
+        400, "ExpiredToken"
+    )
+    monkeypatch.setenv("AWS_SESSION_TOKEN", "token/+=")
+    monkeypatch.setenv("AWS_REGION", "eu-west-1")
+    assert "ExpiredToken" in get_refusal(small_cluster, "backup", "verify", url)
+    [headers] = requests
+    assert headers["x-amz-security-token"] == "token/+="
+    assert re.search("/eu-west-1/s3/.*x-amz-security-token", headers["Authorization"])
 
 
 def test_bad_settings_and_unsuitable_servers_are_named(small_cluster, proxy, url, monkeypatch):
