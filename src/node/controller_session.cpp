@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "node/generation_confirmation.h"
 #include "protocol/controller_messages.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
@@ -25,6 +26,7 @@ ControllerSession::ControllerSession(RoleContext context, const SessionOptions& 
       make_report_(std::move(make_report)),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(follow_controllers());
+  tasks_.spawn(confirm_running_generation(context_));
 }
 
 Task<> ControllerSession::follow_controllers() {
@@ -73,7 +75,6 @@ Task<> ControllerSession::receive_views(Address controller, uint32_t& failure_co
     if (view->state.generations.empty()) co_return;
     failure_count = 0;
     is_registered_ = true;
-    if (!view->has_generation_ended) context_.witness.record_running_generation();
     context_.views.update(*std::move(view));
   }
 }

@@ -99,7 +99,11 @@ Task<> LogFence::wait_for_replies() const {
   if (get_age() < options.restarted_log_wait) {
     co_await sleep_for(options.restarted_log_wait - get_age());
   }
-  while (is_live_log_pending() && get_age() < options.phase_timeout) {
+  const auto has_all_commits = [this] {
+    const Result<RecoveryPoint> point = choose_point({.has_restart_wait_ended = true});
+    return point.is_ok() && point->is_continuous && !point->may_lack_commits;
+  };
+  while (is_live_log_pending() && !has_all_commits() && get_age() < options.phase_timeout) {
     co_await context_.nodes_changed.wait();
   }
 }

@@ -22,8 +22,9 @@ class LogFence {
   // Whether a log on a live node has yet to answer its first request.
   bool is_live_log_pending() const;
 
-  // Returns once the fence is restarted_log_wait old and no live log is pending, or else once it is
-  // phase_timeout old. A plan that omits a slow log would list its commits as lost.
+  // Returns once the fence is restarted_log_wait old and either no live log is pending or every
+  // group has a continuous one, or else once it is phase_timeout old. A plan that omits a slow log
+  // would list its commits as lost.
   Task<> wait_for_replies() const;
 
   const WitnessPoll& get_witnesses() const { return witnesses_; }
