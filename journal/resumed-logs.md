@@ -30,3 +30,18 @@ script, because unrelated faults could remove every witness, after which a loss 
 `EvidenceDuringTheRecruitmentEndsTheAttempt` and three tests of `RestoreWithRunningLog` needed a sole log to decide without a witness.
 
 **Not measured:** the duration of recoveries before and after. The seeds' limit of 5 s holds.
+
+## A view is no evidence of a running generation
+
+At first a process counted as a witness once it had received the view of a generation that had not ended. A shift of the random draws let
+`OneLogDoesNotDecideWithoutAProcessOfAnotherZone` show the gap: six nodes restarted and registered 20 ms after the crash, the controller ended the generation
+after 50 ms, and one log then decided. A resumed controller would keep that window open for its whole failure timeout.
+
+| Option | Verdict |
+|---|---|
+| The controller marks the view as ended at the first disconnection. | A machine that lost its power closes no connection. |
+| A process counts after it has held a running view for some seconds. | A timer decides, and a new cluster has no witness at first. |
+| The process asks all logs of one group whether they are open. | Chosen. It costs three requests in the life of a process, and no new message. |
+
+The same shift showed that a controller resigned every 20 s while it waited for an operator's choice between two histories, so that `status` briefly lacked
+the advice. It now keeps its term.

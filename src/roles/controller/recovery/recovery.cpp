@@ -132,6 +132,8 @@ Task<Status> Recovery::claim_register() {
   const Status checked = history_guard_.check_register();
   if (checked.is_ok()) co_return checked;
   report_progress(RecoveryPhase::claim, "an operator's choice of the history");
+  // A successor could only wait too, and `status` would lack the advice during each election.
+  last_progress_time_ = context_.registry.get_clock();
   co_await stop_generation();
   co_return checked;
 }
