@@ -9,19 +9,12 @@
 #include <cstring>
 #include <filesystem>
 
+#include "runtime/real/file_calls.h"
+
 namespace cirrus {
 namespace {
 
 constexpr mode_t kPrivateDirectoryMode = 0700;
-
-Error make_file_error(std::string_view operation, const std::string& path,
-                      int error_number = errno) {
-  ErrorCode code = ErrorCode::io_error;
-  if (error_number == ENOENT) code = ErrorCode::file_not_found;
-  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::disk_full;
-  if (error_number == EMFILE || error_number == ENFILE) code = ErrorCode::unavailable;
-  return make_error(code, "cannot {} {}: {}", operation, path, describe_errno(error_number));
-}
 
 Status check_result(const std::error_code& error, std::string_view operation,
                     const std::string& path) {

@@ -1,3 +1,4 @@
+#include "roles/storage/native/native_engine.h"
 #include "unit/engines/engine_fixture.h"
 
 namespace cirrus::simulator {
@@ -10,6 +11,10 @@ class EngineContract : public testing::TestWithParam<std::string> {
  protected:
   Result<std::shared_ptr<Engine>> open_engine(FileSystem& file_system, const std::string& directory,
                                               bool create_if_missing) {
+    if (GetParam() == "native") {
+      return open_native_engine_in(std::make_shared<native_engine::Environment>(file_system),
+                                   make_engine_options(directory, create_if_missing));
+    }
     const uint64_t seed = random_.draw_bits();
     const EngineOpener opener = GetParam() == "model" ? make_model_engine_opener(seed)
                                                       : make_simulated_rocksdb_opener(seed);
@@ -247,7 +252,7 @@ TEST_P(EngineContract, SameSeedDoesTheSameDiskWork) {
   EXPECT_EQ(outcomes[0], outcomes[1]);
 }
 
-INSTANTIATE_TEST_SUITE_P(Engines, EngineContract, testing::Values("model", "rocksdb"),
+INSTANTIATE_TEST_SUITE_P(Engines, EngineContract, testing::Values("model", "rocksdb", "native"),
                          [](const auto& info) { return info.param; });
 
 }  // namespace

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <thread>
 
 #include "base/time.h"
 #include "roles/storage/rocksdb/conversions.h"
@@ -14,27 +13,10 @@
 #include "roles/storage/rocksdb/table_input.h"
 #include "roles/storage/rocksdb/table_properties.h"
 #include "roles/storage/rocksdb/timed_file_system.h"
-#include "runtime/real/file_descriptor.h"
+#include "runtime/real/file_calls.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
-
-// Releasing a large file at once blocks the syncs of logs on the same disk, for 70 ms at a time on
-// a file system that discards freed blocks. The pauses leave most of the time to other requests,
-// however slow the disk's discards are. A file that a checkpoint still links stays intact.
-void release_blocks_gradually(const FileDescriptor& file) {
-  constexpr off_t kStepBytes = 2 * kMebibyte;
-  constexpr int kPauseFactor = 6;
-  constexpr Duration kMaxPause = 200ms;
-  struct stat status{};
-  if (fstat(file.get(), &status) != 0 || status.st_nlink != 0) return;
-  for (off_t size = status.st_size - kStepBytes; size > 0; size -= kStepBytes) {
-    const Instant start_time = std::chrono::steady_clock::now();
-    if (ftruncate(file.get(), size) != 0) return;
-    const Duration step_duration = std::chrono::steady_clock::now() - start_time;
-    std::this_thread::sleep_for(std::min(kPauseFactor * step_duration, kMaxPause));
-  }
-}
 
 class AdaptedFileSystem final : public rocksdb::FileSystemWrapper {
  public:

@@ -1,7 +1,6 @@
 #include "roles/storage/rocksdb/table_input.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 
@@ -9,6 +8,7 @@
 #include <array>
 
 #include "roles/storage/persistence/missed_blocks.h"
+#include "runtime/real/file_calls.h"
 
 namespace cirrus::rocksdb_engine {
 namespace {
@@ -16,36 +16,6 @@ namespace {
 rocksdb::IOStatus make_read_error(const std::string& path) {
   return errno == EIO ? rocksdb::IOStatus::Corruption(path, describe_errno(EIO))
                       : make_io_error(path);
-}
-
-// Recent kernels start to read the pages that a read with RWF_NOWAIT misses, so a direct read would
-// transfer them twice. cachestat() starts no I/O. Where it is unavailable, this returns false.
-bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size) {
-  constexpr int kCachestatCallNumber = 451;
-  const std::array<uint64_t, 2> range{offset, size};
-  std::array<uint64_t, 5> page_counts{};  // The first is that of the cached pages.
-  const uint64_t page_bytes = getpagesize();
-  return syscall(kCachestatCallNumber, file.get(), range.data(), page_counts.data(), 0) == 0 &&
-         page_counts[0] <= (offset + size - 1) / page_bytes - offset / page_bytes;
-}
-
-// Returns null if the file system refuses O_DIRECT, or half of the process's descriptors are in
-// use.
-std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path) {
-  FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT)));
-  // Only the owner of a file may skip the check of its access time in each read.
-  fcntl(file.get(), F_SETFL, O_DIRECT | O_NOATIME);
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  if (!file.is_valid() || static_cast<rlim_t>(file.get()) >= limit.rlim_cur / 2) return nullptr;
-  return std::make_shared<FileDescriptor>(std::move(file));
-}
-
-size_t find_direct_alignment(const FileDescriptor& file) {
-  struct statx status{};
-  statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
-  const size_t alignment = std::max(status.stx_dio_mem_align, status.stx_dio_offset_align);
-  return alignment == 0 ? 4 * kKibibyte : alignment;
 }
 
 class CachedInput final : public rocksdb::FSRandomAccessFile {

@@ -1,0 +1,141 @@
+#include "roles/storage/native/format/entry_list.h"
+
+#include "base/serialization.h"
+
+namespace cirrus::native_engine {
+namespace {
+
+constexpr size_t kRestartInterval = 16;
+constexpr int kKindBitCount = 2;
+
+bool has_value(EntryKind kind) { return kind <= EntryKind::operands; }
+
+[[gnu::always_inline]] inline uint64_t read_short_varint(Reader& reader) {
+  const BytesView input = reader.get_remaining();
+  if (input.empty() || static_cast<uint8_t>(input[0]) >= 0x80) return reader.read_varint();
+  reader = Reader(input.substr(1));
+  return static_cast<uint8_t>(input[0]);
+}
+
+}  // namespace
+
+void EntryListBuilder::add_entry(EntryKind kind, BytesView key, BytesView value) {
+  const bool is_restart = entry_count_ % kRestartInterval == 0;
+  if (is_restart && entry_count_ > 0) {
+    Writer(restart_offsets_).write_fixed(static_cast<uint32_t>(entries_.size()));
+  }
+  const size_t shared_size = is_restart ? 0 : count_common_bytes(last_key_.get_view(), key);
+  const BytesView suffix = key.substr(shared_size);
+  Writer writer(entries_);
+  writer.write_varint(shared_size);
+  writer.write_varint(suffix.size() << kKindBitCount | static_cast<size_t>(kind));
+  if (has_value(kind)) writer.write_varint(value.size());
+  entries_ += suffix;
+  if (has_value(kind)) entries_ += value;
+  last_key_.replace_suffix(shared_size, suffix);
+  ++entry_count_;
+}
+
+void EntryListBuilder::finish_list(Bytes& output) {
+  if (entry_count_ == 0) return;
+  output += entries_;
+  output += restart_offsets_;
+  Writer(output).write_fixed(std::exchange(entry_count_, 0));
+  entries_.clear();
+  restart_offsets_.clear();
+}
+
+void EntryCursor::reset(BytesView list) {
+  entry_count_ = 0;
+  index_ = 0;
+  is_malformed_ = !list.empty();
+  if (list.size() < sizeof(uint32_t)) return;
+  const size_t size = list.size() - sizeof(uint32_t);
+  const size_t entry_count = load_integer<uint32_t>(list.substr(size), 0);
+  const size_t restart_bytes = (entry_count - 1) / kRestartInterval * sizeof(uint32_t);
+  if (entry_count == 0 || restart_bytes > size) return;
+  is_malformed_ = false;
+  entry_count_ = entry_count;
+  entries_ = list.substr(0, size - restart_bytes);
+  restart_offsets_ = list.substr(entries_.size(), restart_bytes);
+}
+
+bool EntryCursor::report_malformed_list() {
+  is_malformed_ = true;
+  entry_count_ = 0;
+  index_ = 0;
+  return false;
+}
+
+[[gnu::always_inline]] inline bool EntryCursor::decode_next_entry() {
+  Reader reader(entries_.substr(next_offset_));
+  const size_t previous_size = entry_.shared_size + entry_.suffix.size();
+  entry_.shared_size = read_short_varint(reader);
+  const uint64_t header = read_short_varint(reader);
+  entry_.kind = static_cast<EntryKind>(header & ((1 << kKindBitCount) - 1));
+  const uint64_t value_size = has_value(entry_.kind) ? reader.read_varint() : 0;
+  entry_.suffix = reader.read_raw(header >> kKindBitCount);
+  entry_.value = reader.read_raw(value_size);
+  next_offset_ = entries_.size() - reader.get_remaining().size();
+  return (!reader.has_failed() && entry_.shared_size <= previous_size) || report_malformed_list();
+}
+
+bool EntryCursor::decode_restart_entry(size_t restart_index) {
+  index_ = restart_index * kRestartInterval;
+  next_offset_ =
+      restart_index == 0 ? 0 : load_integer<uint32_t>(restart_offsets_, restart_index - 1);
+  entry_ = {};
+  return next_offset_ <= entries_.size() ? decode_next_entry() : report_malformed_list();
+}
+
+void EntryCursor::seek(BytesView key) {
+  if (entry_count_ == 0) return;
+  size_t low = 0;
+  for (size_t high = (entry_count_ - 1) / kRestartInterval; low < high;) {
+    const size_t middle = (low + high + 1) / 2;
+    if (!decode_restart_entry(middle)) return;
+    if (entry_.suffix <= key) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
+  }
+  if (!decode_restart_entry(low)) return;
+  // The previous entry is below `key`, and has its first `matched_size` bytes. So an entry that
+  // shares more with the previous one is below `key` too.
+  for (size_t matched_size = 0;;) {
+    if (entry_.shared_size <= matched_size) {
+      const BytesView remainder = key.substr(entry_.shared_size);
+      const size_t count = count_common_bytes(entry_.suffix, remainder);
+      if (count == remainder.size()) break;
+      if (count < entry_.suffix.size() &&
+          static_cast<uint8_t>(entry_.suffix[count]) > static_cast<uint8_t>(remainder[count])) {
+        break;
+      }
+      matched_size = entry_.shared_size + count;
+    }
+    if (++index_ == entry_count_ || !decode_next_entry()) return;
+  }
+  key_.assign(key.substr(0, entry_.shared_size));
+  key_.replace_suffix(entry_.shared_size, entry_.suffix);
+}
+
+void EntryCursor::seek_after(BytesView key) {
+  seek(key);
+  if (is_valid() && get_key() == key) move_to_next();
+}
+
+void EntryCursor::seek_to_index(size_t index) {
+  index_ = index;
+  if (!is_valid() || !decode_restart_entry(index / kRestartInterval)) return;
+  key_.assign(entry_.suffix);
+  while (is_valid() && index_ < index) move_to_next();
+}
+
+void EntryCursor::move_to_next() {
+  if (++index_ < entry_count_ && decode_next_entry()) {
+    key_.replace_suffix(entry_.shared_size, entry_.suffix);
+  }
+}
+
+}  // namespace cirrus::native_engine

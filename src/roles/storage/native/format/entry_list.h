@@ -1,0 +1,87 @@
+#pragma once
+
+// A sorted list of keys with optional values, which is searched in its encoded form. Each key omits
+// the prefix that it shares with the previous one, except at a restart point.
+
+#include "roles/storage/native/format/buffers.h"
+
+namespace cirrus::native_engine {
+
+enum class EntryKind : uint8_t {
+  value,
+  operands,    // The value is an encoded AtomicOperationList.
+  key_only,    // Among rows, a deletion.
+  key_prefix,  // The first bytes of a longer key, without a value.
+};
+
+class EntryListBuilder {
+ public:
+  // Requires: the keys increase strictly.
+  void add_entry(EntryKind kind, BytesView key, BytesView value = {});
+
+  size_t get_entry_count() const { return entry_count_; }
+  size_t get_byte_count() const { return entries_.size() + restart_offsets_.size(); }
+
+  // Appends the encoded list to `output`, and empties the builder. An empty list has no bytes.
+  void finish_list(Bytes& output);
+
+ private:
+  Bytes entries_;
+  Bytes restart_offsets_;
+  KeyBuffer last_key_;
+  uint32_t entry_count_ = 0;
+};
+
+// Reads an encoded list, which may be malformed. The list must outlive the cursor's use.
+class EntryCursor {
+ public:
+  EntryCursor() = default;
+  explicit EntryCursor(BytesView list) { reset(list); }
+
+  // A seek must follow.
+  void reset(BytesView list);
+
+  // Moves to the first key at or after `key`, or past the last entry.
+  void seek(BytesView key);
+  // Likewise to the first key after `key`.
+  void seek_after(BytesView key);
+  void seek_to_index(size_t index);
+
+  // Requires: is_valid().
+  void move_to_next();
+  // It also moves from past the last entry to the last one.
+  void move_to_previous() { seek_to_index(index_ - 1); }
+
+  bool is_valid() const { return index_ < entry_count_; }
+  // A malformed list appears empty from the first defect on.
+  bool is_malformed() const { return is_malformed_; }
+
+  size_t get_index() const { return index_; }
+  EntryKind get_kind() const { return entry_.kind; }
+  BytesView get_key() const { return key_.get_view(); }
+  BytesView get_value() const { return entry_.value; }
+
+ private:
+  struct EncodedEntry {
+    size_t shared_size = 0;
+    EntryKind kind = EntryKind::key_only;
+    BytesView suffix;
+    BytesView value;
+  };
+
+  // These two decode into `entry_`, and return false if the list is malformed.
+  bool decode_next_entry();
+  bool decode_restart_entry(size_t restart_index);
+  bool report_malformed_list();
+
+  BytesView entries_;
+  BytesView restart_offsets_;
+  size_t entry_count_ = 0;
+  size_t index_ = 0;
+  size_t next_offset_ = 0;
+  bool is_malformed_ = false;
+  EncodedEntry entry_;
+  KeyBuffer key_;
+};
+
+}  // namespace cirrus::native_engine

@@ -1,0 +1,96 @@
+#pragma once
+
+// A section is about 1 MiB of a table: blocks of rows, and then one index. The index is the unit in
+// which block addresses, filters and cleared ranges are paged into memory.
+
+#include <vector>
+
+#include "base/packed_list.h"
+#include "roles/storage/native/format/entry_list.h"
+
+namespace cirrus::native_engine {
+
+// Each level includes the previous one.
+enum class FilterLevel : uint8_t {
+  none,
+  bloom_filter,
+  key_list,  // All keys of the rows, so a scan reads only the blocks that have rows for it.
+};
+
+class SectionIndexBuilder {
+ public:
+  explicit SectionIndexBuilder(FilterLevel filter_level) : filter_level_(filter_level) {}
+
+  // `common_size` is the size of the prefix that `key` shares with the previous row's key.
+  void add_row_key(BytesView key, size_t common_size);
+
+  // Both counts include the earlier blocks of the section.
+  void add_block(uint32_t data_bytes, uint32_t row_bytes);
+  // `separator` is above the keys of the last block, and at most the first key of the next one.
+  void add_separator(BytesView separator) { separators_.add_entry(EntryKind::key_only, separator); }
+
+  // Requires: the ranges are disjoint, and arrive in order.
+  void add_cleared_range(KeyRangeView range) {
+    cleared_ranges_.add_entry(EntryKind::value, range.end, range.begin);
+  }
+
+  size_t get_key_list_bytes() const { return keys_.get_byte_count(); }
+
+  // Appends the encoded index to `output`, and empties the builder.
+  void finish_index(Bytes& output);
+
+ private:
+  FilterLevel filter_level_;
+  std::vector<uint64_t> key_hashes_;
+  std::vector<uint32_t> block_ends_;
+  std::vector<uint32_t> row_byte_ends_;
+  EntryListBuilder separators_;
+  EntryListBuilder keys_;
+  EntryListBuilder cleared_ranges_;
+  bool has_key_prefixes_ = false;
+};
+
+class SectionIndex {
+ public:
+  explicit SectionIndex(BytesView encoded) : encoded_(encoded) {}
+  SectionIndex(const SectionIndex&) = delete;
+  SectionIndex& operator=(const SectionIndex&) = delete;
+
+  // It must succeed before any other call. `data_bytes` is the size of the section's blocks.
+  [[nodiscard]] bool decode(uint32_t data_bytes);
+
+  size_t size() const { return sizeof(*this) + encoded_.size(); }
+
+  // False only if the section has no row with `key`, whose compute_checksum() is `key_hash`.
+  bool may_contain(BytesView key, uint64_t key_hash) const;
+  bool is_cleared(BytesView key) const;
+
+  size_t get_block_count() const { return block_ends_.size() / sizeof(uint32_t); }
+  // The only block that can have `key`. Requires: get_block_count() > 0.
+  size_t find_block(BytesView key) const;
+
+  // These two also accept the block count, and count from the start of the section.
+  uint32_t get_block_offset(size_t block) const {
+    return block == 0 ? 0 : load_integer<uint32_t>(block_ends_, block - 1);
+  }
+  double get_preceding_row_share(size_t block) const;
+
+  // Entry lists. Separator N lies between blocks N and N + 1. A cleared range has its end as the
+  // key and its begin as the value, and hides the rows of older runs only.
+  BytesView get_separators() const { return separators_; }
+  BytesView get_keys() const { return keys_; }
+  BytesView get_cleared_ranges() const { return cleared_ranges_; }
+  bool has_key_prefixes() const { return has_key_prefixes_; }
+
+ private:
+  BytesView bloom_filter_;
+  BytesView keys_;
+  BytesView separators_;
+  BytesView block_ends_;
+  BytesView row_shares_;
+  BytesView cleared_ranges_;
+  bool has_key_prefixes_ = false;
+  Bytes encoded_;
+};
+
+}  // namespace cirrus::native_engine

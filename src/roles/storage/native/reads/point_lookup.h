@@ -1,0 +1,19 @@
+#pragma once
+
+#include "roles/storage/native/run_set.h"
+
+namespace cirrus::native_engine {
+
+// Receives one entry of a key, and returns whether to continue with older ones.
+using VersionVisitor = absl::FunctionRef<bool(EntryKind kind, BytesView value)>;
+
+// Visits the entries of `key`, the newest first. A cleared range appears as a deletion.
+Status visit_versions(RunSpan runs, BytesView key, Access access, VersionVisitor visit);
+
+Result<std::optional<Bytes>> read_value(RunSpan runs, BytesView key, Access access);
+
+// `operands` are encoded AtomicOperationLists, the oldest first, without separators.
+Result<std::optional<Bytes>> apply_operands(BytesView operands, std::optional<Bytes> value);
+Result<Bytes> combine_operands(BytesView operands);
+
+}  // namespace cirrus::native_engine

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "roles/storage/native/reads/run_cursor.h"
+#include "roles/storage/persistence/engine.h"
+
+namespace cirrus::native_engine {
+
+// Implements Engine::scan_part().
+Result<KeyRange> scan_runs(RunSpan runs, const ScanOptions& options, RowVisitor visit);
+
+}  // namespace cirrus::native_engine

@@ -1,0 +1,62 @@
+#include "runtime/real/file_calls.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/time.h"
+
+namespace cirrus {
+
+Error make_file_error(std::string_view operation, const std::string& path, int error_number) {
+  ErrorCode code = ErrorCode::io_error;
+  if (error_number == ENOENT) code = ErrorCode::file_not_found;
+  if (error_number == ENOSPC || error_number == EDQUOT) code = ErrorCode::disk_full;
+  if (error_number == EMFILE || error_number == ENFILE) code = ErrorCode::unavailable;
+  return make_error(code, "cannot {} {}: {}", operation, path, describe_errno(error_number));
+}
+
+bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size) {
+  constexpr int kCachestatCallNumber = 451;
+  const std::array<uint64_t, 2> range{offset, size};
+  std::array<uint64_t, 5> page_counts{};  // The first is that of the cached pages.
+  const uint64_t page_bytes = getpagesize();
+  return syscall(kCachestatCallNumber, file.get(), range.data(), page_counts.data(), 0) == 0 &&
+         page_counts[0] <= (offset + size - 1) / page_bytes - offset / page_bytes;
+}
+
+std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path) {
+  FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT)));
+  // Only the owner of a file may skip the check of its access time in each read.
+  fcntl(file.get(), F_SETFL, O_DIRECT | O_NOATIME);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  if (!file.is_valid() || static_cast<rlim_t>(file.get()) >= limit.rlim_cur / 2) return nullptr;
+  return std::make_shared<FileDescriptor>(std::move(file));
+}
+
+size_t find_direct_alignment(const FileDescriptor& file) {
+  struct statx status{};
+  statx(file.get(), "", AT_EMPTY_PATH, STATX_DIOALIGN, &status);
+  const size_t alignment = std::max(status.stx_dio_mem_align, status.stx_dio_offset_align);
+  return alignment == 0 ? 4 * kKibibyte : alignment;
+}
+
+void release_blocks_gradually(const FileDescriptor& file) {
+  constexpr off_t kStepBytes = 2 * kMebibyte;
+  constexpr int kPauseFactor = 6;
+  constexpr Duration kMaxPause = 200ms;
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || status.st_nlink != 0) return;
+  for (off_t size = status.st_size - kStepBytes; size > 0; size -= kStepBytes) {
+    const Instant start_time = std::chrono::steady_clock::now();
+    if (ftruncate(file.get(), size) != 0) return;
+    const Duration step_duration = std::chrono::steady_clock::now() - start_time;
+    std::this_thread::sleep_for(std::min(kPauseFactor * step_duration, kMaxPause));
+  }
+}
+
+}  // namespace cirrus

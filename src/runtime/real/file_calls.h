@@ -1,0 +1,31 @@
+#pragma once
+
+// System calls on files that the file system and the storage engines share.
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "runtime/real/file_descriptor.h"
+
+namespace cirrus {
+
+Error make_file_error(std::string_view operation, const std::string& path,
+                      int error_number = errno);
+
+// Recent kernels start to read the pages that a read with RWF_NOWAIT misses, so a direct read would
+// transfer them twice. cachestat() starts no I/O. Where it is unavailable, this returns false.
+bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size);
+
+// Returns null if the file system refuses O_DIRECT, or half of the process's descriptors are in
+// use.
+std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path);
+
+size_t find_direct_alignment(const FileDescriptor& file);
+
+// Releasing a large file at once blocks the syncs of logs on the same disk, for 70 ms at a time on
+// a file system that discards freed blocks. The pauses leave most of the time to other requests,
+// however slow the disk's discards are. A file that a checkpoint still links stays intact.
+void release_blocks_gradually(const FileDescriptor& file);
+
+}  // namespace cirrus
