@@ -1,6 +1,7 @@
 // The size of a range must depend neither on other ranges nor on a failed read.
 
 #include "protocol/atomic_operation_list.h"
+#include "roles/storage/native/native_engine.h"
 #include "simulator/engines/rocksdb_environment.h"
 #include "unit/engines/engine_fixture.h"
 
@@ -9,12 +10,19 @@ namespace {
 
 constexpr size_t kSampledBlockCount = 16;
 
-class SizeEstimate : public testing::Test {
+class SizeEstimate : public testing::TestWithParam<std::string> {
  protected:
   void open_engine(bool create_if_missing) {
     engine_.reset();
-    engine_ = *make_simulated_rocksdb_opener(1)(file_system_,
-                                                make_engine_options("engine", create_if_missing));
+    EngineOptions options = make_engine_options("engine", create_if_missing);
+    if (GetParam() == "rocksdb") {
+      engine_ = *make_simulated_rocksdb_opener(1)(file_system_, options);
+      return;
+    }
+    // A section then has many blocks, so an estimate must read its index.
+    options.write_buffer_bytes = 64 * kMebibyte;
+    engine_ =
+        *open_native_engine_in(std::make_shared<native_engine::Environment>(file_system_), options);
   }
 
   // Returns the bytes of the rows.
@@ -42,7 +50,7 @@ class SizeEstimate : public testing::Test {
   std::shared_ptr<Engine> engine_;
 };
 
-TEST_F(SizeEstimate, DoesNotDependOnTheCompressionOfOtherRangesInTheTable) {
+TEST_P(SizeEstimate, DoesNotDependOnTheCompressionOfOtherRangesInTheTable) {
   const double incompressible_bytes = add_rows("a", 50, 10'000);
   const double compressible_bytes = add_rows(Bytes(1000, 'b'), 20'000, 0);
   const double small_row_bytes = add_rows("c", 2000, 100);
@@ -52,7 +60,7 @@ TEST_F(SizeEstimate, DoesNotDependOnTheCompressionOfOtherRangesInTheTable) {
   EXPECT_NEAR(estimate_live_bytes({"c", "d"}), small_row_bytes, small_row_bytes / 10);
 }
 
-TEST_F(SizeEstimate, CountsACounterOnceButEachPartOfAnAppendedValue) {
+TEST_P(SizeEstimate, CountsACounterOnceButEachPartOfAnAppendedValue) {
   constexpr uint64_t kRowCount = 2000;
   constexpr size_t kValueBytes = 100;
   const double row_bytes = add_rows("a", kRowCount, kValueBytes);
@@ -73,7 +81,7 @@ TEST_F(SizeEstimate, CountsACounterOnceButEachPartOfAnAppendedValue) {
   EXPECT_NEAR(estimate_live_bytes({"b", "c"}), 2 * row_bytes, row_bytes / 5);
 }
 
-TEST_F(SizeEstimate, OmitsRowsThatAnAtomicOperationHasCleared) {
+TEST_P(SizeEstimate, OmitsRowsThatAnAtomicOperationHasCleared) {
   const double row_bytes = add_rows("a", 2000, 100);
   MutationList operands;
   for (const MutationView row : batch_) {
@@ -87,7 +95,7 @@ TEST_F(SizeEstimate, OmitsRowsThatAnAtomicOperationHasCleared) {
   EXPECT_LT(estimate_live_bytes({"a", "b"}), row_bytes / 10);
 }
 
-TEST_F(SizeEstimate, ReadErrorCausesNoScanAndAddsNoRowsOfOtherRanges) {
+TEST_P(SizeEstimate, ReadErrorCausesNoScanAndAddsNoRowsOfOtherRanges) {
   constexpr uint64_t kRowCount = 1000;  // Each has a block of its own.
   add_rows("a", kRowCount, 8000);
   const double row_bytes = add_rows("b", kRowCount, 8000);
@@ -109,6 +117,9 @@ TEST_F(SizeEstimate, ReadErrorCausesNoScanAndAddsNoRowsOfOtherRanges) {
     EXPECT_LT(read_count, kRowCount / 4);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Engines, SizeEstimate, testing::Values("rocksdb", "native"),
+                         [](const auto& info) { return info.param; });
 
 }  // namespace
 }  // namespace cirrus::simulator

@@ -17,6 +17,12 @@ bool has_value(EntryKind kind) { return kind <= EntryKind::operands; }
   return static_cast<uint8_t>(input[0]);
 }
 
+// The first bytes usually decide.
+bool is_less(BytesView left, BytesView right) {
+  if (left.empty() || right.empty() || left[0] == right[0]) return left < right;
+  return static_cast<uint8_t>(left[0]) < static_cast<uint8_t>(right[0]);
+}
+
 }  // namespace
 
 void EntryListBuilder::add_entry(EntryKind kind, BytesView key, BytesView value) {
@@ -133,8 +139,11 @@ void EntryCursor::seek_to_index(size_t index) {
 }
 
 void EntryCursor::move_to_next() {
-  if (++index_ < entry_count_ && decode_next_entry()) {
+  if (++index_ >= entry_count_ || !decode_next_entry()) return;
+  if (is_less(get_key().substr(entry_.shared_size), entry_.suffix)) {
     key_.replace_suffix(entry_.shared_size, entry_.suffix);
+  } else {
+    report_malformed_list();
   }
 }
 

@@ -47,7 +47,7 @@ class EntryCursor {
   void seek_after(BytesView key);
   void seek_to_index(size_t index);
 
-  // Requires: is_valid().
+  // Requires: is_valid(). A next key that is not greater makes the list malformed.
   void move_to_next();
   // It also moves from past the last entry to the last one.
   void move_to_previous() { seek_to_index(index_ - 1); }

@@ -43,8 +43,7 @@ std::optional<size_t> count_sorted_entries(BytesView list, auto is_valid) {
   EntryCursor cursor(list);
   KeyBuffer previous_key;
   for (cursor.seek_to_index(0); cursor.is_valid(); cursor.move_to_next()) {
-    const bool is_sorted = cursor.get_index() == 0 || previous_key.get_view() < cursor.get_key();
-    if (!is_sorted || !is_valid(previous_key.get_view(), cursor)) return std::nullopt;
+    if (!is_valid(previous_key.get_view(), cursor)) return std::nullopt;
     previous_key.assign(cursor.get_key());
   }
   return cursor.is_malformed() ? std::nullopt : std::optional(cursor.get_index());

@@ -202,7 +202,13 @@ void RunCursor::accept_row() {
   if (separators_.get_index() != separator) separators_.seek_to_index(separator);
   const bool has_next_block =
       separators_.is_valid() && options_.is_before(separators_.get_key(), limit_);
-  advance_position(has_next_block ? separators_.get_key() : limit_);
+  const BytesView position = has_next_block ? separators_.get_key() : limit_;
+  // `key_` still has the block's last row.
+  if (is_loaded() && !options_.is_reverse && position <= key_) {
+    stage_ = Stage::malformed;
+    return;
+  }
+  advance_position(position);
 }
 
 void RunCursor::seek_cleared_range() {
