@@ -142,7 +142,13 @@ struct StreamBatch {
   // May exceed end_version when the reader lags. Later entries may yet be discarded.
   Version known_committed_version = 0;
   bool is_contended = false;  // Asks the receiver to poll; see Runtime::request_polling().
-  CIRRUS_FIELDS((1, entries), (2, end_version), (3, known_committed_version), (4, is_contended));
+  // If set, the log may defer the next batch until it gets a StreamDemandMessage.
+  bool is_paused = false;
+  // The versions that had not committed when the log's last record was made. They advance with
+  // time, so this measures the latency of a commit. It is 0 in an idle cluster.
+  Version commit_lag = 0;
+  CIRRUS_FIELDS((1, entries), (2, end_version), (3, known_committed_version), (4, is_contended),
+                (5, is_paused), (6, commit_lag));
 };
 
 // Streams the entries of `stream` after `position`. Use it through StreamCursor. The stream ends
@@ -160,8 +166,26 @@ struct SubscribeRequest {
   bool skips_trimmed_versions = false;
   // The longest pause between batches while the subscriber is up to date.
   Duration heartbeat_interval{};
+  // Names the subscription in a StreamDemandMessage. The log never pauses one with id 0.
+  uint64_t subscription_id = 0;
   CIRRUS_FIELDS((1, stream), (2, position), (3, end_version), (4, is_committed_only),
-                (5, skips_trimmed_versions), (6, heartbeat_interval));
+                (5, skips_trimmed_versions), (6, heartbeat_interval), (7, subscription_id));
+};
+
+// What a subscriber needs sooner than a paused stream delivers it.
+struct StreamDemand {
+  bool has_waiter = false;   // Requests the next batch as soon as the log has any progress.
+  bool has_watches = false;  // Requests each later entry as soon as it is known to be committed.
+  CIRRUS_FIELDS((1, has_waiter), (2, has_watches));
+};
+
+// One-way, from a subscriber. It changes only when batches are sent, never what they state.
+struct StreamDemandMessage {
+  static constexpr rpc::MessageSpec kSpec{"log.demand"};
+
+  uint64_t subscription_id = 0;
+  StreamDemand demand;
+  CIRRUS_FIELDS((1, subscription_id), (2, demand));
 };
 
 }  // namespace cirrus

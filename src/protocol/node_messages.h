@@ -160,8 +160,9 @@ struct NodeReport {
 
   // The highest version that a transaction role of this process has known to be committed.
   HistoryPoint committed_point;
-  // Whether a controller has sent this process the view of a generation that had not ended. A
-  // process that started during an outage has none, and so is no witness of the commits before it.
+  // Whether all logs of a group have confirmed to this process that they were open. A process that
+  // started during an outage has no such confirmation, and so is no witness of the commits before
+  // it.
   bool has_seen_running_generation = false;
   GenerationId boot_generation = 0;  // `newest_generation` when the process started.
   std::optional<UnfinishedRecovery> unfinished_recovery;  // Of this process's last term.
