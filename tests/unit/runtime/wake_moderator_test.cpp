@@ -29,5 +29,17 @@ TEST(WakeModerator, TheMostUrgentRecentRequestDecides) {
   EXPECT_EQ(get_delay(moderator, 11ms), 2ms);
 }
 
+TEST(WakeModerator, DelaysInputOnlyWhileRequestsAreCloserThanTheDelay) {
+  WakeModerator moderator;
+  Duration elapsed{};
+  for (const Duration gap : {3ms, 1ms, 3ms}) {
+    for (int count = 0; count < 100; ++count) {
+      elapsed += gap;
+      moderator.record_request(2ms, kStart + elapsed);
+    }
+    EXPECT_EQ(get_delay(moderator, elapsed), gap < 2ms ? 2ms : 0ms);
+  }
+}
+
 }  // namespace
 }  // namespace cirrus
