@@ -54,6 +54,7 @@ TenantId get_tenant_of_boundary(Bytes key) {
   return get_tenant_of_key(key);
 }
 
+// Requires: `range` ends after the first key of tenant id 0, or `last_id` would underflow.
 LostTenantSpan make_tenant_span(const KeyRange& range, std::vector<Bytes>& names) {
   LostTenantSpan span{get_tenant_of_boundary(range.begin), get_tenant_of_boundary(range.end),
                       &names};
@@ -195,7 +196,8 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
   std::vector<LostTenantSpan> spans;
   for (const auto& [team, loss] : losses) {
     for (const auto& [range, source] : loss.ranges) {
-      spans.push_back(make_tenant_span(range, names_by_source[team][source]));
+      std::vector<Bytes>& names = names_by_source[team][source];
+      if (range.end > get_tenant_range(0).begin) spans.push_back(make_tenant_span(range, names));
     }
   }
   std::ranges::sort(

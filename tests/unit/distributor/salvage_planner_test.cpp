@@ -87,6 +87,15 @@ TEST_F(SalvageTest, PrefersNewerRowsToThePositionOfAnUncorrectedSeed) {
   EXPECT_EQ(get_first_holder(""), 2);
 }
 
+// An interrupted fetch can end before the first tenant's keys.
+TEST_F(SalvageTest, LostRangeBeforeAllTenantsListsNoTenant) {
+  apply_changes({PutTenant{{.id = make_tenant_id(64), .name = "intact"}}}, 30);
+  add_copy(1, stranded, 3, 100, {get_tenant_range(0).begin, all_keys.end});
+  const std::vector<LossReport> reports =
+      describe_losses(get_sources(), find_losses(get_sources()), {});
+  EXPECT_EQ(reports.at(0).parts.at(0).tenants, std::vector<Bytes>{});
+}
+
 TEST_F(SalvageTest, PrefersMovedRowsToAnOlderCopyOfTheirDestination) {
   add_copy(1, stranded, 3, 50, all_keys);
   add_copy(2, stranded, 4, 99, all_keys);
