@@ -17,6 +17,7 @@ shared their mistakes, so it opens the engines and scans the log files itself. T
 | A lost row was in a present log | Only one of three log groups had its version, so its transaction may have been partial. |
 | A lost row's tenant was not listed | Without the tenant map, the listing names "each tenant that no running storage copy knows". |
 | A listed tenant was complete on another team | The check passed vacuously for a copy without the range. |
+| A lost row was in the stream of a present copy (1 of 550 seeds of `restore`) | Its range had left that team and was returning, so the stream lacked the commits in between. |
 
 ## Bugs that more seeds found
 
@@ -28,6 +29,7 @@ Of the first 400 seeds of `lost-disks`, 9 failed. The first version had been run
 | A loss listed tenants whose rows were all readable. | A damaged block of a new table spans many tenants, and the scan skipped all of them. The table's range filter makes the others readable. | An unreadable range ends at the first readable tenant boundary. |
 | A second `recover` listed all tenants of a new team. | The team's first copy was still being verified, or had failed that, and counted as older than the team. | A pending verification counts as a pending scan. The copy lacks no commit of a team that was never writable. |
 | An intact former copy ignored the logs (found by reading). | Its node had joined another team. | The node interrupts that membership. The first attempt looped if the node had rejoined the same team, which 1 of 600 seeds showed. |
+| A loss listed intact tenants of another team (1 of 637 later seeds). | An interrupted fetch left a lost range that ended at the first key of tenant id 0. Its last tenant id underflowed. | Such a range lists no tenant. |
 
 If the first copy of a new team is damaged only outside its rows (1 of 600 seeds), the team still needs the acceptance of a loss, which affects no tenant.
 
@@ -35,9 +37,5 @@ If the first copy of a new team is damaged only outside its rows (1 of 600 seeds
 
 - A loss that names a tenant permits the loss of any earlier row of it that no present disk holds. The listed number of seconds is not compared.
 - Quarantined copies and the rows of dropped ranges do not count as present.
+- Logs count only for a copy of their own stream. `recover` does not continue moved rows from the stream of their new team.
 - A rollback that no present disk reveals needs no `recover`, so its rows are exempt from the listing.
-
-## Open
-
-At 73332502, seed 7100439 of `lost-disks` fails (1 of 637 fresh seeds): a loss lists a tenant that a copy of another team and the logs hold completely. The listed
-versions are within 50 ms of the team's loss, which suggests shard moves at that moment. It is not diagnosed.

@@ -25,6 +25,14 @@ bool has_mutation(BytesView payload, Predicate predicate) {
   return false;
 }
 
+template <typename Predicate>
+bool has_control(BytesView payload, Predicate predicate) {
+  return has_mutation(payload, [&](const MutationView& mutation) {
+    return mutation.type == MutationType::control &&
+           predicate(*deserialize<TeamControl>(mutation.value));
+  });
+}
+
 }  // namespace
 
 PresentDisks::PresentDisks(const ProcessList& nodes, const ClusterOptions& options,
@@ -85,12 +93,19 @@ bool PresentDisks::is_in_all_log_groups(Version version) const {
 }
 
 const Process* PresentDisks::find_row_holder(BytesView key, Version version) const {
+  // A stream has a gap for a range while that is on another team, even if the range returns.
+  const auto drops_key = [&](const auto& entry) {
+    return has_control(entry.second, [&](const TeamControl& control) {
+      return control.kind == TeamControl::Kind::drop_range && control.range.contains(key);
+    });
+  };
   for (const Copy& copy : copies_) {
     if (copy.shards.get_copy_state(key) != storage::CopyState::complete) continue;
     Engine& engine = *copy.clone->replica->engine;
     const Result<std::optional<Bytes>> value = engine.get(key, ReadMode::blocking);
     const auto entry = copy.later_entries.find(version);
     const bool is_in_logs = entry != copy.later_entries.end() && is_in_all_log_groups(version) &&
+                            std::none_of(copy.later_entries.begin(), entry, drops_key) &&
                             has_mutation(entry->second, [&](const MutationView& mutation) {
                               return mutation.key == key;
                             });
@@ -104,9 +119,8 @@ const Process* PresentDisks::find_row_holder(BytesView key, Version version) con
 const Process* PresentDisks::find_current_holder(const KeyRange& range) const {
   const auto is_owned = [](const storage::ShardRecord& part) { return part.state.is_owned; };
   const auto changes_range = [&](const auto& entry) {
-    return has_mutation(entry.second, [&](const MutationView& mutation) {
-      return mutation.type == MutationType::control &&
-             !deserialize<TeamControl>(mutation.value)->range.intersect(range).is_empty();
+    return has_control(entry.second, [&](const TeamControl& control) {
+      return !control.range.intersect(range).is_empty();
     });
   };
   for (const Copy& copy : copies_) {
