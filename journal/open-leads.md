@@ -69,7 +69,6 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | If an earlier group's only log ends early, copies wait. `recover` names `--without-logs`, but `status` does not (seen once). |
 | | A restore of two teams stranded copies at a gap that apparently held no commit (seen in 3 of 8). A controller that dies during a salvage blocks its own drain, with a printed remedy (seen). |
 | | If a long-absent machine returns while its team is down, `recover` offers its outdated copy as a loss (seen). If it stops again, `status` can advise `--without-logs`. `status` calls a failed seed "copying". |
-| | |
 | | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
@@ -79,7 +78,8 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). |
 | | After 2 of 12 random restores at f3e28dd2, a spare still reported a stranded copy, as it did at 49daae83. A reinstatement for an outdated copy may raise `begin_version` above absent current ones. |
 | | A restarted node of a waiting history can find the restored controller and exit with `history_diverged` (seen repeatedly). A client of that history can get this error although its history is kept (seen twice). |
-| | Storage nodes of 0.2.0 record no `UnsalvagedFork`. If one team's seed is durable at a second loss of the logs and another's is not, the latter is listed as abandoned, and deleted tenants can return. |
+| | If one team's seed is durable at a second loss of the logs and another's is not, `recover` lists all ranges, but keeps their rows (`DurableSeedDoesNotOutrankAnUnconvertedCopy`). A tenant that was deleted between the two losses may return. A copy that 0.2.0 wrote after a forced recovery has no `UnsalvagedFork`. |
+| | For about 5 s after its team's removal, a former member reports a stranded copy to the controller, which delays its drain. |
 | Storage | With a user quota on storage nodes only, growth may never be refused while the ballast is intact. |
 | | On a completely full disk, a batch of over 1 MiB waits and holds the logs. A full disk takes 60 to 90 s to count as a stall. |
 | | With a dead member and a recovery every few seconds, writes get `disk_full` for about 1 s (4 of 4): the hold timeout restarts with each distributor. Closed logs on a disk without an open log can block a nearly full team. |

@@ -61,7 +61,7 @@ needed the ordinary extension of a gap, which had excluded the generations that 
 |---|---|
 | `SalvageWaitsIfTheNewestCopiesFailAfterTheForecast`, `PowerLossAfterTheLogsAreGivenUp*` | They have their original instant again, and permit no second acceptance. |
 | `ReturningLogsAreKeptIfATeamLosesItsDisksBeforeTheSalvage` required the loss. | `ReturningLogsRestoreATeam*` requires the commit, and `LogsThatReturnAfterTheAcceptanceOfALossAreKept` the quarantine. |
-| `SecondLossOfTheLogsListsNoCurrentCopy` delayed the plan with a stalled flush, which no longer exists. | A partition between that copy and the distributor delays it. The logs are lost after 1 s instead of 3 s, before the distributor moves. It still asserts that the plan is unapplied. |
+| `SecondLossOfTheLogsListsNoCurrentCopy` delayed the plan with a stalled flush, which no longer exists. | A partition between that copy and the distributor delays it. The logs are lost after 1 s instead of 3 s, before the distributor moves. It still asserts that the plan is unapplied. `SecondLossOfTheLogs.*` later restored the stall and the 3 s. |
 | `StorageOutlastsAllLogsAndAPowerLoss` required `recovered-<id>`. | It requires the names. `TenantsWithoutAnIntactFileReturnWithTheirRows` has the former result. |
 
 The new disk writes changed the simulator's random draws, and `AnAddedMachineCancelsAnEvacuation` failed: the gathering of tiny shards restarted a cancelled move 64 ms later. It now skips

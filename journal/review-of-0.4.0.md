@@ -33,6 +33,23 @@ operated real processes by the manual. The machine was shared, with a load avera
 | `AdoptionMajority.*`, `UnpublishedValue.*` | Their rules are deleted. |
 | The quota tests, `LateVersion.CommitThatNoResolverHasSeen*`, the silent sockets | As strict |
 
+### A second review of the last changes
+
+Another model, which wrote none of these tests, read those of e1cb9731, a03aa88b, 2c067838, 9fe95cbc, b2a698e0 and 2716005e. The last three only add tests, and 63da3169 and ecb0151c change none.
+
+| Tests | Verdict |
+|---|---|
+| `SecondLossOfTheLogsListsNoCurrentCopy` | Its stall had become wrong: the plan is now applied during it. But the replacement was **weaker**, because it also cut the delay from 3 s to 1 s. `SecondLossOfTheLogs.*` has the former stall with 3 s, the partition, and a pause that keeps the plan unapplied for 3 s. The last two fail if the planner ignores the register's plan. |
+| `LogLossAfterSalvage.*`, `StaleFollower.DoesNotOutrankAnUncorrectedSeed` | Unchanged, but **weaker**: they counted every opened copy, and an acceptance reopens old ones. The fault of the latter could thus precede the seeds. They now count from the plan's application, and three fail if an uncorrected seed ranks by its position. |
+| `test_zone_is_not_approved_after_a_restore`, the marked restores of `test_late_nodes.py` | **Weaker:** they accepted any plan, where the cluster had started without one. They now require a plan that affects no tenant's ranges. |
+| `WaitsForARunningNodeThatHasSeenALaterState` | As strict about the wait. It accepts two messages instead of one, and requires the command in either. |
+| `MarkedDisksServeTheSnapshotOnceAPlanIsAccepted`, the other users of `accept_restore_plan` | As strict. A restore now needs a plan by design; they pass no loss id, and check the same rows. |
+| `RestoredWorkersDoNotJoinTheLaterMajority` | As strict: the later majority must add no quarantined file to those of the plan. |
+| `ReplayedDeletion.*`, `ForcedChangeKeepsTheLaterStateBesideAWipedLog*`, `PowerLossAfterTheLogsAreGivenUp*`, `SalvageWaitsIfTheNewestCopiesFail*`, `ReturningLogsRestoreATeam*` | Stricter: an age, a generation from before the fault, no second acceptance, the earlier instant, and no loss. |
+| `StorageOutlastsAllLogsAndAPowerLoss`, `test_forced_recovery_from_an_old_log_*` | Stricter: they require the tenants' names. New cases without the files keep the former result. |
+
+This model changed one test itself, in 3fe5568c: `AppliesConcurrentAtomicOperationsOnce` waits two read windows for the freed space instead of one, which is the cost of that fix.
+
 ## Recorded histories
 
 Twelve runs of 45 to 80 s recorded 380,491 attempts, and a replay checked every read, conflict, outcome and watch. None violated a promise. The checker reported two

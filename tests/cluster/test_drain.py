@@ -96,7 +96,7 @@ def test_zone_is_not_approved_after_a_restore(four_node_cluster, tmp_path):
         (tmp_path / "snapshots" / name).rename(cluster.directory / name)
         run_cirruskv("mark-restored", "--id", "1", "--data-directory", cluster.directory / name)
     logs = list((cluster.directory / zone / "logs").glob("*"))
-    cluster.start_after_restore()
+    assert "Affected tenants" not in cluster.start_after_restore()
     cluster.wait_until_healthy()
     assert "after-the-snapshots" not in cluster.run("shell", "--execute", "get key").stdout
     # The plan quarantines the logs of the snapshots, which would block every drain.

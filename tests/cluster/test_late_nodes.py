@@ -59,7 +59,7 @@ def restore_and_commit(cluster, role, restore_id):
         if restore_id:
             run_cirruskv("mark-restored", "--id", restore_id, "--data-directory", directory)
     if restore_id:
-        cluster.start_after_restore()
+        assert "Affected tenants" not in cluster.start_after_restore()
     else:
         cluster.start()
     cluster.run("shell", "--execute", "set key after-the-restore")

@@ -692,28 +692,67 @@ TEST_P(LossForecastOfOneGroup, EquallyOldDisksNeedALossId) {
   EXPECT_TRUE(get_metadata().get_tenant_names().contains("late"));
 }
 
+class SecondLossOfTheLogs : public LossForecast {
+ protected:
+  void accept_first_plan() {
+    replace_disks(logs);
+    ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+    wait_for_next_generation();
+  }
+
+  bool is_plan_unapplied() {
+    return get_metadata().is_salvage_pending(cluster->inspect().view->state.history);
+  }
+
+  void lose_new_logs() {
+    generation = cluster->inspect().view->get_generation();
+    for (const RoleInstance& log : generation.log_groups[0].replicas) {
+      replace_disks({&cluster->get_process(log.node.address)});
+    }
+  }
+
+  void expect_no_listed_copy() {
+    const std::vector<LossReport> losses = forecast_losses();
+    EXPECT_EQ(list_loss_kinds(losses), "possible");
+    recover_with_losses(losses, true);
+    EXPECT_EQ(read_values(), make_values("new"));
+  }
+};
+
+// The sources are durable before the new generation, so the stall does not delay the plan.
+TEST_P(SecondLossOfTheLogs, ListsNoCurrentCopyAfterADiskStall) {
+  ASSERT_NO_FATAL_FAILURE(accept_first_plan());
+  members[0]->stall_disk(5s);
+  run_for(3s);
+  lose_new_logs();
+  expect_no_listed_copy();
+}
+
 // Only the register shows that the first plan was never applied.
-TEST_P(LossForecastOfOneGroup, SecondLossOfTheLogsListsNoCurrentCopy) {
-  replace_disks(logs);
-  ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
-  wait_for_next_generation();
+TEST_P(SecondLossOfTheLogs, ListsNoCurrentCopyAfterAPause) {
+  ASSERT_NO_FATAL_FAILURE(accept_first_plan());
+  members[0]->pause();
+  run_for(3s);
+  ASSERT_TRUE(is_plan_unapplied());
+  lose_new_logs();
+  members[0]->resume();
+  expect_no_listed_copy();
+}
+
+TEST_P(SecondLossOfTheLogs, ListsNoCurrentCopyAfterAPartition) {
+  ASSERT_NO_FATAL_FAILURE(accept_first_plan());
   // The distributor waits for the description of this copy, until it moves to another node.
   Process& distributor =
       cluster->get_process(cluster->inspect().view->distributor.value().node.address);
   cluster->get_world().get_network().partition({members[0]}, {&distributor});
   run_for(1s);
-  const ClusterView view = *cluster->inspect().view;
-  ASSERT_TRUE(get_metadata().is_salvage_pending(view.state.history));
-  generation = view.get_generation();
-  for (const RoleInstance& log : generation.log_groups[0].replicas) {
-    replace_disks({&cluster->get_process(log.node.address)});
-  }
+  ASSERT_TRUE(is_plan_unapplied());
+  lose_new_logs();
   cluster->get_world().get_network().heal();
-  const std::vector<LossReport> losses = forecast_losses();
-  EXPECT_EQ(list_loss_kinds(losses), "possible");
-  recover_with_losses(losses, true);
-  EXPECT_EQ(read_values(), make_values("new"));
+  expect_no_listed_copy();
 }
+
+INSTANTIATE_TEST_SUITE_P(GroupCount, SecondLossOfTheLogs, testing::Values(1));
 
 }  // namespace
 }  // namespace cirrus::simulator

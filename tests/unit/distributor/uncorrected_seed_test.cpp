@@ -5,6 +5,16 @@
 namespace cirrus::simulator {
 namespace {
 
+// Counts only the copies of the new teams. An acceptance also makes old copies retry the logs.
+void count_opened_copies(SimulatedCluster& cluster, int& opened_copy_count) {
+  const auto is_planned = std::make_shared<bool>(false);
+  cluster.get_world().get_trace().add_observer(
+      [is_planned, &opened_copy_count](const TraceEvent& event) {
+        *is_planned |= event.name == "salvage_planned";
+        if (*is_planned && event.name == "storage_opened") ++opened_copy_count;
+      });
+}
+
 // `seed` has the only copy of its team. Tenants were created and deleted after that copy.
 class LogLossAfterSalvage : public ForcedRecovery {
  protected:
@@ -30,9 +40,7 @@ class LogLossAfterSalvage : public ForcedRecovery {
       expected_values[metadata.find_tenant_by_name(name)->id] =
           get_owner(name) == get_owner("default") ? seed_value : "new";
     }
-    cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
-      if (event.name == "storage_opened") ++opened_copy_count;
-    });
+    count_opened_copies(*cluster, opened_copy_count);
   }
 
   void accept_loss_and_wait_for_copies(int copy_count) {
@@ -124,9 +132,7 @@ class StaleFollower : public ForcedRecovery {
   void restore_snapshots_and_recover() {
     replace_disks(restored_nodes);
     ASSERT_EQ(describe(run_recover(true)), "ok");
-    cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
-      if (event.name == "storage_opened") ++opened_copy_count;
-    });
+    count_opened_copies(*cluster, opened_copy_count);
   }
 
   void lose_logs_and_restart_storage() {
@@ -166,6 +172,33 @@ TEST_F(StaleFollower, DoesNotOutrankAnUncorrectedSeed) {
   ASSERT_FALSE(accept_reported_losses(*cluster).empty());
   // Each of the two teams opens its seed.
   ASSERT_TRUE(cluster->get_world().run_until([&] { return opened_copy_count >= 2; }, 60s));
+  lose_logs_and_restart_storage();
+  expect_recovery_of_newest_tenants();
+}
+
+// The current copies stop before their conversion, while the restored team persists its seed.
+TEST_F(StaleFollower, DurableSeedDoesNotOutrankAnUnconvertedCopy) {
+  restore_snapshots_and_recover();
+  ProcessList current_nodes = storage_nodes;
+  std::erase_if(current_nodes,
+                [&](Process* node) { return std::ranges::count(restored_nodes, node) > 0; });
+  const auto is_planned = std::make_shared<bool>(false);
+  cluster->get_world().get_trace().add_observer([=](const TraceEvent& event) {
+    if (event.name != "salvage_planned" || std::exchange(*is_planned, true)) return;
+    for (Process* node : current_nodes) node->stall_disk(1h);
+  });
+  ASSERT_FALSE(accept_reported_losses(*cluster).empty());
+  run_for(10s);
+  cluster->reopen_database();
+  ASSERT_EQ(describe(cluster->set_value("key", "after the plan")), "ok");
+  const TenantId default_id = get_metadata().find_tenant_by_name("default")->id;
+  later_values[default_id] = "after the plan";
+  run_for(30s);
+  ASSERT_EQ(opened_copy_count, 1);
+  for (Process* node : current_nodes) {
+    node->lose_power();
+    node->stall_disk(0s);
+  }
   lose_logs_and_restart_storage();
   expect_recovery_of_newest_tenants();
 }
