@@ -62,8 +62,8 @@ class Engine {
   // Repeats scan_part() until nothing remains, so a concurrent write may show in the later rows.
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode, RowVisitor visit);
 
-  // Applies `batch` atomically; it is durable on return. It does no background work, and waits for
-  // compaction only if the disk cannot keep up with the batches.
+  // Applies `batch` atomically; it is durable on return. It waits for compaction, or runs it, only
+  // if the disk cannot keep up with the batches.
   // Requires: `clear_range` mutations come first, sorted and disjoint; `set`, `clear` and `merge`
   // follow, with strictly increasing keys, and take precedence. Else fails with invalid_argument.
   // No `merge` may lie in a range that the same batch clears.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <memory>
 
@@ -9,22 +10,31 @@
 
 namespace cirrus::native_engine {
 
-inline size_t count_common_bytes(BytesView left, BytesView right) {
-  const size_t size = std::min(left.size(), right.size());
-  size_t count = 0;
-  for (; count + sizeof(uint64_t) <= size; count += sizeof(uint64_t)) {
-    if (std::memcmp(&left[count], &right[count], sizeof(uint64_t)) != 0) break;
-  }
-  while (count < size && left[count] == right[count]) ++count;
-  return count;
-}
-
 // Requires: `bytes` has a whole Integer at `index`.
 template <typename Integer>
 Integer load_integer(BytesView bytes, size_t index) {
   Integer value = 0;
   std::memcpy(&value, &bytes[index * sizeof(value)], sizeof(value));
   return value;
+}
+
+inline size_t count_common_bytes(BytesView left, BytesView right) {
+  const size_t size = std::min(left.size(), right.size());
+  size_t count = 0;
+  for (; count + sizeof(uint64_t) <= size; count += sizeof(uint64_t)) {
+    const uint64_t difference = load_integer<uint64_t>({&left[count], sizeof(uint64_t)}, 0) ^
+                                load_integer<uint64_t>({&right[count], sizeof(uint64_t)}, 0);
+    if (difference != 0) return count + std::countr_zero(difference) / 8;
+  }
+  while (count < size && left[count] == right[count]) ++count;
+  return count;
+}
+
+// `left < right` without a call, which costs more than comparing short keys.
+inline bool is_less(BytesView left, BytesView right) {
+  const size_t count = count_common_bytes(left, right);
+  if (count == left.size() || count == right.size()) return left.size() < right.size();
+  return static_cast<uint8_t>(left[count]) < static_cast<uint8_t>(right[count]);
 }
 
 // Holds one key, without an allocation unless the key is long.

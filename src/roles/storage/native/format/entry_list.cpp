@@ -10,6 +10,14 @@ constexpr int kKindBitCount = 2;
 
 bool has_value(EntryKind kind) { return kind <= EntryKind::operands; }
 
+EntryKind get_header_kind(uint64_t header) {
+  return static_cast<EntryKind>(header & ((1 << kKindBitCount) - 1));
+}
+
+char* write_varint(char* output, uint64_t value) {
+  return output + protozero::add_varint_to_buffer(output, value);
+}
+
 [[gnu::always_inline]] inline uint64_t read_short_varint(Reader& reader) {
   const BytesView input = reader.get_remaining();
   if (input.empty() || static_cast<uint8_t>(input[0]) >= 0x80) return reader.read_varint();
@@ -17,10 +25,13 @@ bool has_value(EntryKind kind) { return kind <= EntryKind::operands; }
   return static_cast<uint8_t>(input[0]);
 }
 
-// The first bytes usually decide.
-bool is_less(BytesView left, BytesView right) {
-  if (left.empty() || right.empty() || left[0] == right[0]) return left < right;
-  return static_cast<uint8_t>(left[0]) < static_cast<uint8_t>(right[0]);
+// The key of the first entry of `entries`, which shares no bytes; empty if that is malformed.
+BytesView get_restart_key(BytesView entries) {
+  Reader reader(entries);
+  read_short_varint(reader);
+  const uint64_t header = read_short_varint(reader);
+  if (has_value(get_header_kind(header))) reader.read_varint();
+  return reader.read_raw(header >> kKindBitCount);
 }
 
 }  // namespace
@@ -32,10 +43,11 @@ void EntryListBuilder::add_entry(EntryKind kind, BytesView key, BytesView value)
   }
   const size_t shared_size = is_restart ? 0 : count_common_bytes(last_key_.get_view(), key);
   const BytesView suffix = key.substr(shared_size);
-  Writer writer(entries_);
-  writer.write_varint(shared_size);
-  writer.write_varint(suffix.size() << kKindBitCount | static_cast<size_t>(kind));
-  if (has_value(kind)) writer.write_varint(value.size());
+  std::array<char, 3 * protozero::max_varint_length> header;
+  char* end = write_varint(header.data(), shared_size);
+  end = write_varint(end, suffix.size() << kKindBitCount | static_cast<size_t>(kind));
+  if (has_value(kind)) end = write_varint(end, value.size());
+  entries_.append(header.data(), end - header.data());
   entries_ += suffix;
   if (has_value(kind)) entries_ += value;
   last_key_.replace_suffix(shared_size, suffix);
@@ -78,7 +90,7 @@ bool EntryCursor::report_malformed_list() {
   const size_t previous_size = entry_.shared_size + entry_.suffix.size();
   entry_.shared_size = read_short_varint(reader);
   const uint64_t header = read_short_varint(reader);
-  entry_.kind = static_cast<EntryKind>(header & ((1 << kKindBitCount) - 1));
+  entry_.kind = get_header_kind(header);
   const uint64_t value_size = has_value(entry_.kind) ? reader.read_varint() : 0;
   entry_.suffix = reader.read_raw(header >> kKindBitCount);
   entry_.value = reader.read_raw(value_size);
@@ -86,12 +98,17 @@ bool EntryCursor::report_malformed_list() {
   return (!reader.has_failed() && entry_.shared_size <= previous_size) || report_malformed_list();
 }
 
+BytesView EntryCursor::find_restart_entry(size_t restart_index) const {
+  if (restart_index == 0) return entries_;
+  const size_t offset = load_integer<uint32_t>(restart_offsets_, restart_index - 1);
+  return entries_.substr(std::min(offset, entries_.size()));
+}
+
 bool EntryCursor::decode_restart_entry(size_t restart_index) {
   index_ = restart_index * kRestartInterval;
-  next_offset_ =
-      restart_index == 0 ? 0 : load_integer<uint32_t>(restart_offsets_, restart_index - 1);
+  next_offset_ = entries_.size() - find_restart_entry(restart_index).size();
   entry_ = {};
-  return next_offset_ <= entries_.size() ? decode_next_entry() : report_malformed_list();
+  return decode_next_entry();
 }
 
 void EntryCursor::seek(BytesView key) {
@@ -99,11 +116,13 @@ void EntryCursor::seek(BytesView key) {
   size_t low = 0;
   for (size_t high = (entry_count_ - 1) / kRestartInterval; low < high;) {
     const size_t middle = (low + high + 1) / 2;
-    if (!decode_restart_entry(middle)) return;
-    if (entry_.suffix <= key) {
-      low = middle;
-    } else {
+    // One of these is the next probe, and in a list of keys each probe is a cache miss.
+    __builtin_prefetch(find_restart_entry((low + middle) / 2).data());
+    __builtin_prefetch(find_restart_entry((middle + high + 1) / 2).data());
+    if (is_less(key, get_restart_key(find_restart_entry(middle)))) {
       high = middle - 1;
+    } else {
+      low = middle;
     }
   }
   if (!decode_restart_entry(low)) return;

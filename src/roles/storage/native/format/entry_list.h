@@ -69,6 +69,9 @@ class EntryCursor {
     BytesView value;
   };
 
+  // The entries from a restart point on.
+  BytesView find_restart_entry(size_t restart_index) const;
+
   // These two decode into `entry_`, and return false if the list is malformed.
   bool decode_next_entry();
   bool decode_restart_entry(size_t restart_index);

@@ -14,6 +14,9 @@ constexpr size_t kShortRangeBlockCount = 2;
 // A scan uses the block cache for this many reads of a run, so a long one displaces little.
 constexpr size_t kCachedWindowCount = 2;
 
+// Each hidden row that the cursor skips without its block costs a search of the key list.
+constexpr size_t kMaxUnloadedSkipCount = 16;
+
 }  // namespace
 
 RunCursor::RunCursor(const Run& run, Stream stream, const ScanOptions& options)
@@ -43,7 +46,10 @@ Status RunCursor::resolve() {
     seek_cleared_range();
     return {};
   }
-  if (index_->get_keys().empty() || options_.access == Access::compaction) return load_block();
+  if (index_->get_keys().empty() || options_.access == Access::compaction ||
+      unloaded_skip_count_ > kMaxUnloadedSkipCount) {
+    return load_block();
+  }
   apply_key_list();
   return {};
 }
@@ -126,6 +132,7 @@ Status RunCursor::load_block() {
   const Result<BytesView> payload =
       reader_.read_block(*table_, block, window, options_.access, is_cacheable);
   CIRRUS_RETURN_IF_ERROR(payload);
+  unloaded_skip_count_ = 0;
   entries_.reset(*payload);
   entries_.seek(position);
   if (options_.is_reverse) entries_.move_to_previous();
@@ -242,6 +249,7 @@ void RunCursor::move_to_next() {
 void RunCursor::skip_row(BytesView key) {
   if (is_loaded()) return move_to_next();
   if (options_.is_reverse || stage_ == Stage::malformed) return;
+  ++unloaded_skip_count_;
   position_.assign(key);
   position_.append_zero_byte();
   stage_ = position_.get_view() < options_.range.end ? Stage::seeking : Stage::finished;

@@ -85,6 +85,7 @@ class RunCursor {
   std::optional<size_t> window_last_block_;  // In the direction of the scan.
   bool is_window_final_ = false;             // No later block has rows of the range.
   size_t window_count_ = 0;
+  size_t unloaded_skip_count_ = 0;  // Since the last block was loaded.
   EntryCursor separators_;
   EntryCursor entries_;
   BlockReader reader_;

@@ -29,8 +29,9 @@ Status TableBuilder::add_row(EntryKind kind, BytesView key, BytesView value) {
   SectionRecord& section = get_section();
   const BytesView last_key = last_key_.get_view();
   const size_t common_size = count_common_bytes(last_key, key);
-  CIRRUS_ASSERT(section.row_count == 0 || last_key.substr(common_size) < key.substr(common_size),
-                "key {} is out of order", escape_bytes(key));
+  CIRRUS_ASSERT(
+      section.row_count == 0 || is_less(last_key.substr(common_size), key.substr(common_size)),
+      "key {} is out of order", escape_bytes(key));
   const size_t block_bytes = rows_.get_byte_count();
   if (block_bytes + key.size() - common_size + value.size() > format_.block_bytes &&
       block_bytes > kMinBlockBytesPerSeparatorByte * common_size) {
