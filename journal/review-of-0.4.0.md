@@ -47,6 +47,9 @@ Another model, which wrote none of these tests, read those of e1cb9731, a03aa88b
 | `RestoredWorkersDoNotJoinTheLaterMajority` | As strict: the later majority must add no quarantined file to those of the plan. |
 | `ReplayedDeletion.*`, `ForcedChangeKeepsTheLaterStateBesideAWipedLog*`, `PowerLossAfterTheLogsAreGivenUp*`, `SalvageWaitsIfTheNewestCopiesFail*`, `ReturningLogsRestoreATeam*` | Stricter: an age, a generation from before the fault, no second acceptance, the earlier instant, and no loss. |
 | `StorageOutlastsAllLogsAndAPowerLoss`, `test_forced_recovery_from_an_old_log_*` | Stricter: they require the tenants' names. New cases without the files keep the former result. |
+| Four `DamagedSeed` tests of 73332502 | As strict: the same faults, rows and damaged blocks. They now forbid the part that listed the readable rows, which lack no commit. |
+| The placement fixtures of 2196f14c | As strict: no assertion changed, and no real generation starts at version 0. |
+| The oracle's exemption in 25d38dd0 | Weaker than before, but as strict as the documented check, which requires a replay without a gap. It exempts only a write that follows a drop of its key in the same stream. The other team's stream may fill that gap, which `recover` does not use. |
 
 This model changed one test itself, in 3fe5568c: `AppliesConcurrentAtomicOperationsOnce` waits two read windows for the freed space instead of one, which is the cost of that fix.
 
