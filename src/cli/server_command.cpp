@@ -13,7 +13,7 @@
 #include "object_stores/threaded_object_store.h"
 #include "protocol/cluster_file_updater.h"
 #include "roles/resolver/resolver.h"
-#include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "roles/storage/engine_selection.h"
 #include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "runtime/real/real_runtime.h"
@@ -40,6 +40,11 @@ struct ServerOptions {
   std::string availability_zone;
   std::vector<std::string> roles{"stateless", "log", "storage"};
   size_t memory_bytes = StorageOptions().memory_bytes;
+  // The engine of new copies. "native" is built for less CPU in each read of data that is not in
+  // memory. It is off because it has not passed the 20,000 seeds and the 40 GB run that a default
+  // requires. Turn it on to measure it, on data that has another copy. See
+  // journal/engine-selection.md.
+  std::string storage_engine = "rocksdb";
   Severity log_level = Severity::info;
   bool is_insecure = false;
 };
@@ -143,7 +148,8 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
   }
   node.roles.storage->memory_bytes = options.memory_bytes;
   node.roles.resolver->max_history_bytes = options.memory_bytes / 4;
-  node.open_engine = open_rocksdb_engine;
+  node.open_engine = make_production_opener(
+      options.storage_engine == "native" ? EngineFormat::native : EngineFormat::rocksdb);
   return node;
 }
 
@@ -232,6 +238,11 @@ void add_server_command(CommandSet& commands) {
                   "The limit of the resident size; by default 2GiB")
       ->transform(CLI::AsSizeValue(true).description(""))
       ->type_name("SIZE");
+  command
+      .add_option("--storage-engine", options->storage_engine,
+                  "The engine of new copies: rocksdb (default), or the experimental native")
+      ->envname("CIRRUSKV_STORAGE_ENGINE")
+      ->check(CLI::IsMember({"rocksdb", "native"}));
   const std::map<std::string, Severity> levels{{"debug", Severity::debug},
                                                {"info", Severity::info},
                                                {"warning", Severity::warning},

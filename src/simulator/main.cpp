@@ -34,8 +34,11 @@ const std::map<std::string, Scenario> kScenarios = {
     {"fleet", run_fleet_scenario},
     {"fleet-large", run_large_fleet_scenario},
     {"fleet-unbatched", run_unbatched_fleet_scenario}};
-const std::map<std::string, std::optional<EngineKind>> kEngines = {
-    {"any", std::nullopt}, {"model", EngineKind::model}, {"rocksdb", EngineKind::rocksdb}};
+const std::map<std::string, std::optional<EngineKind>> kEngines = {{"any", std::nullopt},
+                                                                   {"model", EngineKind::model},
+                                                                   {"rocksdb", EngineKind::rocksdb},
+                                                                   {"native", EngineKind::native},
+                                                                   {"mixed", EngineKind::mixed}};
 const std::map<std::string, FaultLevel> kFaultLevels = {
     {"none", FaultLevel::none}, {"transient", FaultLevel::transient}, {"all", FaultLevel::all}};
 

@@ -41,8 +41,11 @@ Task<> create_cluster_with_retries(rpc::Transport& transport, std::vector<Addres
 }
 
 EngineOpener make_engine_opener(const ClusterOptions& options, uint64_t seed) {
+  const bool is_native = options.engine == EngineKind::native ||
+                         (options.engine == EngineKind::mixed && seed % 2 == 0);
+  const EngineFormat new_format = is_native ? EngineFormat::native : EngineFormat::rocksdb;
   EngineOpener open = options.engine == EngineKind::model ? make_model_engine_opener(seed)
-                                                          : make_simulated_rocksdb_opener(seed);
+                                                          : make_simulated_opener(new_format, seed);
   if (!options.wrap_engine) return open;
   return [open, wrap = options.wrap_engine](FileSystem& file_system,
                                             const EngineOptions& engine_options) {

@@ -17,7 +17,7 @@ Result<storage::StoredReplica> open_current_copy(FileSystem& file_system,
   CIRRUS_RETURN_IF_ERROR(manifest);
   const EngineOpener open_engine = options.engine == EngineKind::model
                                        ? make_model_engine_opener(0)
-                                       : make_simulated_rocksdb_opener(0);
+                                       : make_simulated_opener(EngineFormat::rocksdb, 0);
   const Result<std::shared_ptr<Engine>> engine = open_engine(
       file_system, storage::make_engine_options(*options.roles.storage, manifest->engine_id));
   CIRRUS_RETURN_IF_ERROR(engine);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "client/options.h"
@@ -11,7 +12,9 @@ namespace cirrus::simulator {
 
 class MessageTap;
 
-enum class EngineKind : uint8_t { model, rocksdb };
+// With `mixed`, each start of a node draws the engine of its new copies: rocksdb or native.
+enum class EngineKind : uint8_t { model, rocksdb, native, mixed };
+inline constexpr std::array kEngineNames = {"model", "rocksdb", "native", "mixed"};
 
 // The capabilities of each node of one machine. A machine is a zone.
 using MachineLayout = std::vector<NodeCapabilities>;

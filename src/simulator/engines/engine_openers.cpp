@@ -3,19 +3,34 @@
 #include <array>
 
 #include "base/random.h"
+#include "roles/storage/native/native_engine.h"
 #include "roles/storage/persistence/missed_blocks.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 #include "simulator/engines/forwarding_engine.h"
 #include "simulator/engines/model_engine.h"
 #include "simulator/engines/rocksdb_environment.h"
+#include "simulator/world/simulated_file_system.h"
 
 namespace cirrus::simulator {
 namespace {
 
+// The simulated disk's rate of paced compactions stands for the engine's lowest rate, so a higher
+// rate shortens the pause in proportion. The writes themselves take their usual time.
+class NativeEnvironment final : public native_engine::Environment {
+ public:
+  using Environment::Environment;
+
+  void pace_compaction(uint64_t byte_count, uint64_t bytes_per_second) override {
+    constexpr uint64_t kLowestBytesPerSecond = 64 * kMebibyte;
+    SimulatedFileSystem::charge_compaction(get_file_system(),
+                                           byte_count * kLowestBytesPerSecond / bytes_per_second);
+  }
+};
+
 // Makes the seeded choices that a real engine leaves to its cache and its threads.
 class SeededEngine final : public ForwardingEngine {
  public:
-  // `environment` is null for the model engine.
+  // `environment` is null except for RocksDB.
   SeededEngine(std::shared_ptr<Engine> engine, std::shared_ptr<RocksDbEnvironment> environment,
                uint64_t seed)
       : ForwardingEngine(std::move(engine)), environment_(std::move(environment)), random_(seed) {
@@ -123,6 +138,23 @@ EngineOpener make_simulated_rocksdb_opener(uint64_t seed) {
     return std::make_shared<SeededEngine>(*std::move(engine), std::move(environment),
                                           seeds->draw_bits());
   };
+}
+
+EngineOpener make_simulated_native_opener(uint64_t seed) {
+  return [seeds = std::make_shared<Random>(seed)](
+             FileSystem& file_system,
+             const EngineOptions& options) -> Result<std::shared_ptr<Engine>> {
+    const Result<std::shared_ptr<Engine>> engine =
+        open_native_engine_in(std::make_shared<NativeEnvironment>(file_system), options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    return std::make_shared<SeededEngine>(*engine, nullptr, seeds->draw_bits());
+  };
+}
+
+EngineOpener make_simulated_opener(EngineFormat new_format, uint64_t seed) {
+  return make_selecting_opener({.rocksdb = make_simulated_rocksdb_opener(seed),
+                                .native = make_simulated_native_opener(seed)},
+                               new_format);
 }
 
 }  // namespace cirrus::simulator

@@ -1,5 +1,5 @@
 #include "roles/coordinator/coordinator.h"
-#include "roles/storage/rocksdb/conversions.h"
+#include "roles/storage/engine_selection.h"
 #include "runtime/disk_space.h"
 #include "simulator/faults/fault_catalog.h"
 
@@ -84,15 +84,19 @@ std::string get_file_kind(const std::string& path) {
   return name;
 }
 
-// Fails one of the next syncs of some kinds of files. RocksDB's MANIFEST is often the only kind,
+// Fails one of the next syncs of some kinds of files. An engine's manifest is often the only kind,
 // because few seeds have one, and its records decide which tables are deleted.
 bool fail_sync(FaultContext& context, Process& target) {
   if (!allow_exit(context, target)) return false;
   Random& random = context.random;
   std::map<std::string, int64_t> countdowns_by_kind;
   const bool is_aimed =
-      context.cluster.get_options().engine == EngineKind::rocksdb && random.draw_boolean();
-  if (is_aimed) countdowns_by_kind["MANIFEST-"] = random.draw_between(1, 4);
+      context.cluster.get_options().engine != EngineKind::model && random.draw_boolean();
+  if (is_aimed) {
+    const int64_t countdown = random.draw_between(1, 4);
+    countdowns_by_kind = {
+        {"MANIFEST-", countdown}, {"manifest-a", countdown}, {"manifest-b", countdown}};
+  }
   target.get_device().should_fail_sync = [&random, countdowns_by_kind,
                                           is_aimed](const std::string& path) mutable {
     const auto [entry, is_new] = countdowns_by_kind.try_emplace(get_file_kind(path));
@@ -112,9 +116,9 @@ bool inject_read_fault(FaultContext& context, Process& target) {
   target.get_device().choose_read_fault = [&context, &target, fault,
                                            countdown](const std::string& path) mutable {
     const bool is_eligible =
-        path.find("/segment-") != std::string::npos || rocksdb_engine::is_table_path(path);
+        path.find("/segment-") != std::string::npos || is_engine_table_path(path);
     if (!is_eligible || --countdown != 0) return ReadFault::none;
-    if (fault == ReadFault::flipped_bit && rocksdb_engine::is_table_path(path)) {
+    if (fault == ReadFault::flipped_bit && is_engine_table_path(path)) {
       context.starts_with_corrupted_reads.emplace(target.get_name(), target.get_start_count());
     }
     return fault;

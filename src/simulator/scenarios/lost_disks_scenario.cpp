@@ -134,7 +134,9 @@ class LostDisksRun {
     SimulatedFileSystem file_system(node.get_device());
     std::vector<std::pair<std::string, size_t>> value_offsets;
     for (const std::string& path : node.get_device().image.list_files()) {
-      if (!path.starts_with("storage/engine-") || !path.ends_with(".sst")) continue;
+      if (!path.starts_with("storage/engine-") ||
+          !(path.ends_with(".sst") || path.ends_with(".table")))
+        continue;
       const Bytes content = *(*file_system.open_file(path, OpenMode::existing))->read(0, kMebibyte);
       for (size_t offset = content.find("tenant"); offset != Bytes::npos;
            offset = content.find("tenant", offset + 1)) {

@@ -84,6 +84,13 @@ void randomize_some(Random& random, double probability, Options&... options) {
   (randomize(options), ...);
 }
 
+EngineKind draw_engine(Random& random) {
+  const double fraction = random.draw_fraction();
+  if (fraction < 0.05) return EngineKind::rocksdb;
+  if (fraction < 0.10) return EngineKind::native;
+  return fraction < 0.12 ? EngineKind::mixed : EngineKind::model;
+}
+
 }  // namespace
 
 ClusterOptions draw_cluster_options(Random& random) {
@@ -91,7 +98,7 @@ ClusterOptions draw_cluster_options(Random& random) {
   draw_topology(random, options);
   options.limits = draw_version_limits(random);
   options.world = draw_hardware(random);
-  options.engine = random.draw_boolean(0.05) ? EngineKind::rocksdb : EngineKind::model;
+  options.engine = draw_engine(random);
   options.transport.stream_window_bytes =
       draw_one_of<size_t>(random, {2 * rpc::kCreditBytes, options.transport.stream_window_bytes});
   options.transport.idle_timeout = draw_one_of<Duration>(random, {20ms, 300ms, 30s});

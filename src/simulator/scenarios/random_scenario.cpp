@@ -89,7 +89,7 @@ std::string describe_plan(const RunPlan& plan) {
       "{} machines of {} nodes, replica_count {}, {} coordinators, {} engine, read_window {}, "
       "max_versions_in_flight {}, max_commit_expiry {}, {} clients running {}",
       cluster.machines.size(), cluster.machines.front().size(), cluster.configuration.replica_count,
-      cluster.coordinator_count, cluster.engine == EngineKind::model ? "model" : "rocksdb",
+      cluster.coordinator_count, kEngineNames.at(static_cast<size_t>(cluster.engine)),
       cluster.limits.read_window, cluster.limits.max_versions_in_flight,
       cluster.limits.max_commit_expiry, plan.client_count, fmt::join(plan.workload_names, ", "));
 }

@@ -164,8 +164,8 @@ bool has_little_memory(const ClusterOptions& options) {
   return options.roles.storage->memory_bytes <= 256 * kKibibyte;
 }
 
-bool has_rocksdb(const ClusterOptions& options) {
-  return options.engine == EngineKind::rocksdb && has_short_read_window(options);
+bool has_production_engine(const ClusterOptions& options) {
+  return options.engine != EngineKind::model && has_short_read_window(options);
 }
 
 // A node pauses its stream under memory pressure, which then ends. Its disk is full meanwhile, so
@@ -309,7 +309,7 @@ constexpr auto kScripts = std::to_array<FaultScript>({
     {"cold_appends", append_to_cold_rows, has_short_read_window},
     {"memory_pressure", end_memory_pressure, has_moderate_memory, true},
     {"delayed_cold_reads", delay_cold_reads, has_little_memory},
-    {"scan_across_clears", scan_across_clears, has_rocksdb},
+    {"scan_across_clears", scan_across_clears, has_production_engine},
 });
 
 }  // namespace

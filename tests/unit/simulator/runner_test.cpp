@@ -33,8 +33,8 @@ TEST(Runner, RerunDetectsHiddenState) {
   EXPECT_EQ(run_in_worker(scenario, {}, true).violations.size(), 1U);
 }
 
-TEST(Runner, SeedsReplayUnderBothEngines) {
-  for (const EngineKind engine : {EngineKind::model, EngineKind::rocksdb}) {
+TEST(Runner, SeedsReplayUnderEachEngine) {
+  for (const EngineKind engine : {EngineKind::model, EngineKind::rocksdb, EngineKind::native}) {
     const SeedReport report =
         run_in_worker(run_random_scenario, {.seed = 1, .engine = engine}, true);
     EXPECT_EQ(report.violations, std::vector<std::string>{});

@@ -33,7 +33,8 @@ INSTANTIATE_TEST_SUITE_P(SimulatedCluster, RoleLoss,
                          [](const auto& test) { return std::string(get_role_name(test.param)); });
 
 TEST(SimulatedCluster, AcknowledgedDataSurvivesPowerLossOfAllNodes) {
-  for (const EngineKind engine : {EngineKind::model, EngineKind::rocksdb}) {
+  for (const EngineKind engine :
+       {EngineKind::model, EngineKind::rocksdb, EngineKind::native, EngineKind::mixed}) {
     SimulatedCluster cluster(1, {.engine = engine});
     ASSERT_EQ(describe(cluster.set_value("key", "value")), "ok");
     for (Process* node : cluster.get_nodes()) node->lose_power(PowerLossModel{});

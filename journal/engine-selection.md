@@ -1,0 +1,81 @@
+# Two storage engines in one cluster
+
+The native engine replaces RocksDB only after it has passed the tests that a default needs. Until then both must run, and
+afterwards every copy that RocksDB wrote must still open: current copies, received checkpoints, former and quarantined copies.
+
+## Who records the format
+
+| Option | Result |
+|---|---|
+| A field in the storage manifest | Rejected. A node finds its engine without a manifest after damage to both, and checkpoints, former copies and quarantined copies have none. Each would need the field too. |
+| A setting of the cluster | Rejected for opening, because it says nothing about a directory from an earlier setting. Conversion needs one; see below. |
+| The files of the directory | Chosen. `CURRENT` means RocksDB, and `manifest-a` or `manifest-b` the native engine. Every path that opens a copy goes through one `EngineOpener`, so none of them changed. |
+
+A directory with neither is `data_corrupt` before an engine touches it, and so is one with both.
+
+`--storage-engine` therefore decides only for a copy that starts empty: a member of a new team, and the readable rows of a damaged
+copy. A rebuild copies files, so it has the format of its source. Wiping a node does not convert it.
+
+## Why RocksDB is still the default
+
+The native engine is to cut the CPU time of reads that miss the memory. A default needs the engine contract, the model test, the
+fuzzer, 20,000 fresh seeds, the process checkers, a node with 40 GB, and no operation that is over 10% slower than with RocksDB.
+Turn it on to measure it, on data that has another copy.
+
+## Testing the contract
+
+`EngineModel` (`tests/unit/engines/`) predicts each read with a map. Each seed draws its keys (binary, with shared prefixes, empty, 9 KB), values
+(empty to 100 KB), cache and batch sizes, and interleaves batches, four range loaders and single steps of maintenance. A model wrote it from
+`engine.h`, before the native engine existed, and checked it against RocksDB first. That corrected three wrong guesses about the contract:
+
+- A checkpoint's entry in its parent is not durable on return; the caller syncs the parent.
+- An engine may add tables before its first batch (RocksDB does, to remove range tombstones). It may not change or delete one.
+- On the simulated disk, which has no hard links, RocksDB copies a staged batch without checking it. Read faults therefore spare those files.
+
+Disk jobs are atomic in the simulator, so seeds never run a batch during a compaction. `NativeInterleaving` does, from the engine's pacing calls, and
+`EngineConcurrency` uses real threads and files. Coverage showed that the first model never reached compression or the early end of a scan; `LargeDatabase` and
+`ScanContinuesAfterManyDeletedRows` followed from that.
+
+## Results on the first version of the native engine
+
+| Check | Result |
+|---|---|
+| Model test: crash at every write, failed syncs, full disks, read faults, damaged files | No wrong row and no lost batch in 31 sets of seeds, 2 of them under AddressSanitizer |
+| Fuzzer of manifests and tables, with constant checksums | One defect: unordered keys with a valid checksum aborted a compaction. They are now `data_corrupt`. |
+| 1,000 fresh seeds with `--engine native` | 1 failure, the open defect below |
+| 200 seeds of `--scenario lost-disks --engine native` | 4 failures with the same violation |
+| Real processes with random faults, 60 to 80 s each | Three runs against a model of the rows passed, one of them with read errors. A run with power losses stopped after 45 s at a documented limit of the coordinators, before its final check. |
+
+**A wrong guess in the simulated environment.** It first charged each compacted byte at the disk's paced rate, and 4 of 100 seeds reported a batch of over 3 s:
+an overloaded engine compacts inside `write()`. The real engine raises its rate with the backlog, and does not pace such a compaction. The charge now
+follows the rate that the engine requests, and the 3 s limit is unchanged. Whether a real disk keeps up is not tested by this.
+
+**Open: a lossy recovery drops readable rows of a damaged native copy.** The key lists of upper runs let the engine read a row that lies between two rows of a
+damaged block. `ReadableRowScan` finds the end of an unreadable range by probing at doubling distances, so it skips such rows, and the loss oracle reports them.
+The listed loss includes them, and the quarantined copy keeps them. Ordinary seeds still run this scenario on RocksDB only; `--engine native` reproduces it.
+The likely fix: a failed scan reports the extent of the unreadable entry, and `ReadableRowScan` merges neighbouring ranges only when it nears its limit of 1,000.
+It must precede a change of the default.
+
+## Conversion of existing nodes (designed, not built)
+
+Requirements: one member of a fully replicated team at a time, safe at any crash, without twice the disk space.
+
+| Option | Extra space | Copies during the conversion | Verdict |
+|---|---|---|---|
+| Each node copies its rows into a new engine, then switches its manifest | A whole copy | All | Too much space on a disk that is over half full |
+| The same, deleting each converted range from RocksDB | One range | All | A copy is then two engines and a boundary. Checkpoints, scrubbing, former copies and `recover` would all need to handle it. |
+| Shard moves to a new team | Spare nodes | All | Works today with spare nodes that have the option: drain the old ones. Not automatic. |
+| A rebuild that transfers rows instead of files | None | One fewer, if the disk cannot hold both | Chosen |
+
+1. The target format is a field of the cluster's configuration. Nodes report the format of their copy with their status.
+2. The distributor records at most one converting member for each team in the metadata. It does so only while every member is
+   healthy and has confirmed its copy, and never for a team of one member whose disk cannot hold both copies.
+3. If the disk holds both copies, the member scans a checkpoint of its own copy into the range loaders of a new engine, which is marked as disposable.
+   `ReadableRowScan` does this already for a damaged copy. The logs retain the stream from the checkpoint's version, as for a rebuild.
+4. Otherwise it deletes its copy first, under the rule that a rebuild on a full disk follows today: all other members confirm theirs, and are a majority.
+   It then copies the files of a converted teammate, or, as the first of its team, the rows of a teammate's checkpoint.
+5. It verifies the new engine, compares its digest with the source's, and switches the manifest. Only then does the old engine go.
+
+A crash before the switch leaves a disposable engine, which the next start deletes, so no half-converted copy is ever opened. The cost is
+that step 4 lowers the team's redundancy for the length of a rebuild; a spare node, where there is one, should take the member's place instead.
+The missing parts are the configuration field, the distributor's choice, and a row stream from a checkpoint.
