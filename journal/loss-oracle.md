@@ -30,6 +30,7 @@ Of the first 400 seeds of `lost-disks`, 9 failed. The first version had been run
 | A second `recover` listed all tenants of a new team. | The team's first copy was still being verified, or had failed that, and counted as older than the team. | A pending verification counts as a pending scan. The copy lacks no commit of a team that was never writable. |
 | An intact former copy ignored the logs (found by reading). | Its node had joined another team. | The node interrupts that membership. The first attempt looped if the node had rejoined the same team, which 1 of 600 seeds showed. |
 | A loss listed intact tenants of another team (1 of 637 later seeds). | An interrupted fetch left a lost range that ended at the first key of tenant id 0. Its last tenant id underflowed. | Such a range lists no tenant. |
+| `--without-logs` lost the last commit of the generation before the lost one (1 of 759 seeds of `restore`). | Readers take the tail from the successor's logs, although the earlier logs still held it. | The successor begins after that tail. |
 
 If the first copy of a new team is damaged only outside its rows (1 of 600 seeds), the team still needs the acceptance of a loss, which affects no tenant.
 

@@ -241,24 +241,26 @@ class InventoryCollector {
 
 }  // namespace
 
-Task<Result<ClusterState>> collect_earlier_logs(ControllerContext context,
-                                                bool may_omit_log_groups) {
+Task<Result<EarlierLogs>> collect_earlier_logs(ControllerContext context,
+                                               bool may_omit_log_groups) {
   ClusterState state = context.store.get_state();
-  Status status = co_await record_lost_earlier_logs(context, state, may_omit_log_groups);
-  if (status.is_ok()) status = co_await reinstate_retired_generations(context, state);
+  const Result<Version> tail_version =
+      co_await record_lost_earlier_logs(context, state, may_omit_log_groups);
+  CIRRUS_CO_RETURN_IF_ERROR(tail_version);
+  const Status status = co_await reinstate_retired_generations(context, state);
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return state;
+  co_return EarlierLogs{std::move(state), *tail_version};
 }
 
 Task<Result<RecoveryPlan>> plan_recovery(ControllerContext context, bool has_generation_ended,
                                          bool may_omit_log_groups) {
-  Result<ClusterState> state = co_await collect_earlier_logs(context, may_omit_log_groups);
-  CIRRUS_CO_RETURN_IF_ERROR(state);
+  Result<EarlierLogs> logs = co_await collect_earlier_logs(context, may_omit_log_groups);
+  CIRRUS_CO_RETURN_IF_ERROR(logs);
   if (!has_generation_ended) {
-    InventoryCollector collector(context, *std::move(state));
+    InventoryCollector collector(context, std::move(logs->state));
     co_return co_await collector.make_plan();
   }
-  const Generation& generation = state->generations.back();
+  Generation& generation = logs->state.generations.back();
   const LogFence fence(context, generation);
   co_await fence.wait_for_replies();
   const Result<RecoveryPoint> point =
@@ -268,7 +270,8 @@ Task<Result<RecoveryPlan>> plan_recovery(ControllerContext context, bool has_gen
                           .may_omit_groups = may_omit_log_groups,
                           .applied_versions = find_applied_versions(context)});
   CIRRUS_CO_RETURN_IF_ERROR(point);
-  co_return co_await plan_recovery_at(context, *state, fence, *point);
+  use_tail_of_predecessor(*point, logs->tail_version, generation);
+  co_return co_await plan_recovery_at(context, logs->state, fence, *point);
 }
 
 Task<RecoveryPlan> plan_recovery_at(ControllerContext context, ClusterState state,

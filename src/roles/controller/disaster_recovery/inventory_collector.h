@@ -11,9 +11,13 @@
 
 namespace cirrus::controller {
 
-// Returns the register's value with the earlier generations that a forced recovery would read.
-Task<Result<ClusterState>> collect_earlier_logs(ControllerContext context,
-                                                bool may_omit_log_groups);
+struct EarlierLogs {
+  // The register's value with the earlier generations that a forced recovery would read.
+  ClusterState state;
+  Version tail_version = 0;  // See use_tail_of_predecessor().
+};
+
+Task<Result<EarlierLogs>> collect_earlier_logs(ControllerContext context, bool may_omit_log_groups);
 
 // Plans a forced recovery from the running nodes. Fails if the logs permit none.
 // Requires: the register has a generation.

@@ -128,6 +128,12 @@ void record_lost_versions(const RecoveryPoint& point, Generation& generation) {
   }
 }
 
+void use_tail_of_predecessor(const RecoveryPoint& point, Version tail_version,
+                             Generation& generation) {
+  if (std::ranges::min(point.group_versions) >= tail_version) return;
+  generation.begin_version = std::max(generation.begin_version, tail_version);
+}
+
 void record_forced_versions(const RecoveryPoint& point, Generation& generation) {
   for (size_t index = 0; index < generation.log_groups.size(); ++index) {
     generation.log_groups[index].forced_version = point.group_versions[index];
@@ -164,16 +170,18 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
   co_return Status();
 }
 
-Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterState& state,
-                                      bool may_omit_logs) {
+Task<Result<Version>> record_lost_earlier_logs(const ControllerContext& context,
+                                               ClusterState& state, bool may_omit_logs) {
   std::vector<Generation>& generations = state.generations;
   std::deque<LogFence> fences;
   while (fences.size() + 1 < generations.size())
     fences.emplace_back(context, generations[fences.size()]);
   for (const LogFence& fence : fences) co_await fence.wait_for_replies();
+  Version tail_version = 0;
   for (size_t index = 0; index < fences.size(); ++index) {
     const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
     CIRRUS_CO_RETURN_IF_ERROR(point);
+    if (may_omit_logs) use_tail_of_predecessor(*point, tail_version, generations[index]);
     const Version end_version = generations[index + 1].begin_version;
     // It is below `end_version` if the successor of a reinstated generation is not listed.
     const Version fork_version =
@@ -190,8 +198,9 @@ Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterS
     extend_readable_versions(*point, fork_version, generations[index], generations[index + 1]);
     if (generations[index].log_groups.front().forced_version.has_value())
       record_forced_versions(*point, generations[index]);
+    tail_version = std::min(fork_version, std::ranges::min(point->group_versions));
   }
-  co_return Status();
+  co_return tail_version;
 }
 
 Error make_missing_metadata_error(Version position) {

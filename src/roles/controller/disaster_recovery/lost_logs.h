@@ -13,6 +13,11 @@ std::map<size_t, Version> find_applied_versions(const ControllerContext& context
 // Records where the log groups of `generation` end, if they do not reach `point`.
 void record_lost_versions(const RecoveryPoint& point, Generation& generation);
 
+// A generation begins with a copy of its predecessor's tail. If a group of `point` lacks that copy,
+// makes readers take the versions up to `tail_version` from the predecessor's logs.
+void use_tail_of_predecessor(const RecoveryPoint& point, Version tail_version,
+                             Generation& generation);
+
 // Records the last version that each log group of `generation` supplies to a forced recovery.
 void record_forced_versions(const RecoveryPoint& point, Generation& generation);
 
@@ -24,9 +29,10 @@ Task<Status> reinstate_retired_generations(const ControllerContext& context, Clu
 
 // Gives up the versions of all generations but the last that no running log supplies. A reader
 // would wait for them without limit. A group with an absent or damaged log needs `may_omit_logs`.
-// A log that has returned makes its versions readable again.
-Task<Status> record_lost_earlier_logs(const ControllerContext& context, ClusterState& state,
-                                      bool may_omit_logs);
+// A log that has returned makes its versions readable again. Returns the last version of the last
+// generation's tail that the logs of its predecessor hold, or 0.
+Task<Result<Version>> record_lost_earlier_logs(const ControllerContext& context,
+                                               ClusterState& state, bool may_omit_logs);
 
 // The message completes the phrase "waiting for".
 Error make_missing_metadata_error(Version position);

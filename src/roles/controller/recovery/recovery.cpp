@@ -195,10 +195,11 @@ bool Recovery::is_forced() const { return !get_forced_versions().empty(); }
 Task<Status> Recovery::write_accepted_plan(const LogFence& fence, const RecoveryPoint& point) {
   const uint64_t number = find_acceptance()->first;
   const AcceptRecoveryPlanRequest request = find_acceptance()->second.request;
-  Result<ClusterState> collected =
+  Result<EarlierLogs> collected =
       co_await collect_earlier_logs(context_, request.may_omit_log_groups);
   CIRRUS_CO_RETURN_IF_ERROR(collected);
-  ClusterState& state = *collected;
+  ClusterState& state = collected->state;
+  use_tail_of_predecessor(point, collected->tail_version, state.generations.back());
   const RecoveryPlan plan = co_await plan_recovery_at(context_, state, fence, point);
   if (!acceptances_.contains(number)) {
     co_return make_error(ErrorCode::timed_out, "the acceptance of plan {:08x} has expired",
