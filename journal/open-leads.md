@@ -97,3 +97,9 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
 | | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
 | | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. LeakSanitizer reports leaks when opens race the stop (seen). |
+
+## The read version balancer is noisy at low rates
+
+`ProxyBalance.BusyReadVersionProxiesRedirectTheirExcessClients` failed at ba0adfaa, with 1.174 times the mean share against its limit of 1.15. At 8e9027ee, 16 seeds
+gave 1.04 to 1.13. Subtracting half a standard error from the excess gave 1.02 to 1.14, and halving the redirected fraction 1.02 to 1.15, so neither was kept.
+A redirected client draws among all proxies, the overloaded ones included; naming the least loaded one is untried.
