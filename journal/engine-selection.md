@@ -41,8 +41,10 @@ Disk jobs are atomic in the simulator, so seeds never run a batch during a compa
 | Check | Result |
 |---|---|
 | Model test: crash at every write, failed syncs, full disks, read faults, damaged files | No wrong row and no lost batch in 31 sets of seeds, 2 of them under AddressSanitizer |
-| Fuzzer of manifests and tables, with constant checksums | One defect: unordered keys with a valid checksum aborted a compaction. They are now `data_corrupt`. |
+| Fuzzer of manifests and tables, with constant checksums | One defect: unordered keys with a valid checksum aborted a compaction. They are now `data_corrupt`, and 13,600 further inputs found nothing. |
+| Three seeded bugs: no sync of a table, no sync of a manifest at opening, a clear that a running compaction undoes | Each fails a test |
 | 1,000 fresh seeds with `--engine native` | 1 failure, the open defect below |
+| 200 fresh seeds with `--engine mixed` | 1 failure, with the same violation after damage to a native table |
 | 200 seeds of `--scenario lost-disks --engine native` | 4 failures with the same violation |
 | Real processes with random faults, 60 to 80 s each | Three runs against a model of the rows passed, one of them with read errors. A run with power losses stopped after 45 s at a documented limit of the coordinators, before its final check. |
 
