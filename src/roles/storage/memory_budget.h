@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "roles/storage/limit_hysteresis.h"
 
 namespace cirrus::storage {
 
@@ -33,7 +34,15 @@ class MemoryBudget {
     interval_fraction_ = free_fraction > 0 ? narrowed_fraction : kMaxIntervalFraction;
     max_usable_bytes_ = data_bytes_ - index_cache_bytes_ / kRowTablePercent * 100;
     usable_bytes_ = static_cast<size_t>(share * static_cast<double>(max_usable_bytes_));
+    if (memory_bytes_ > kMaxHysteresisMemoryBytes) return;
+    usable_bytes_ = hysteresis_.adapt_limit({.used_bytes = table_bytes_ * 100 / kRowTablePercent,
+                                             .limit_bytes = usable_bytes_,
+                                             .max_limit_bytes = max_usable_bytes_,
+                                             .free_fraction = free_fraction});
   }
+
+  // From the next adaptation on, a small node keeps a row table of this size below the ceiling.
+  void set_table_bytes(size_t byte_count) { table_bytes_ = byte_count; }
 
   // From the next adaptation on, the row table leaves this much to the engine's indexes.
   void set_index_cache_bytes(size_t byte_count) { index_cache_bytes_ = byte_count; }
@@ -61,6 +70,8 @@ class MemoryBudget {
   // Code, thread stacks and the engine's file buffers.
   static constexpr size_t kMaxProcessOverheadBytes = 64 * kMebibyte;
   static constexpr size_t kRowTablePercent = 76;
+  // A larger table takes seconds to evict, so its eviction must start before the ceiling.
+  static constexpr size_t kMaxHysteresisMemoryBytes = 512 * kMebibyte;
   static constexpr double kMaxIntervalFraction = 0.09;
   static constexpr double kMinIntervalFraction = 0.02;
   static constexpr double kNarrowingFactor =
@@ -73,6 +84,8 @@ class MemoryBudget {
   // The part of the memory before the ceiling over which the limits fall.
   double interval_fraction_ = kMaxIntervalFraction;
   size_t index_cache_bytes_ = 0;
+  size_t table_bytes_ = 0;
+  LimitHysteresis hysteresis_;
 };
 
 }  // namespace cirrus::storage

@@ -10,6 +10,7 @@ constexpr uint64_t kMaxSweepCount = Row::kMaxUseCount + 2;
 
 bool MemoryManager::adapt_to_resident_bytes(size_t resident_bytes) {
   const size_t previous_limit = budget_.get_max_unpersisted_bytes();
+  budget_.set_table_bytes(rows_.get_memory_bytes());
   budget_.adapt_to_resident_bytes(resident_bytes);
   request_eviction();
   if (budget_.get_max_unpersisted_bytes() == previous_limit) return has_excess_pinned_rows();
