@@ -1,5 +1,6 @@
 #include "runtime/real/threaded_disk.h"
 
+#include <mimalloc.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -10,32 +11,49 @@
 #include "runtime/io_call_timer.h"
 #include "runtime/real/thread_priority.h"
 
+// Null in a program without mimalloc.
+#pragma weak mi_collect
+
 namespace cirrus {
 namespace {
+
+constexpr Duration kHeapCollectionInterval = 100ms;
+
+// A block that another thread frees stays resident until its own thread collects it. The engine's
+// indexes and filters are such blocks, and a disk thread allocates too rarely to collect them.
+void collect_heap_if_due(Instant& due_time) {
+  const Instant now = std::chrono::steady_clock::now();
+  if (&mi_collect == nullptr || now < due_time) return;
+  due_time = now + kHeapCollectionInterval;
+  mi_collect(false);
+}
 
 struct LaneLayout {
   const char* thread_name;
   size_t thread_count;
   // Also applies to RocksDB's compaction threads, which start from such a lane.
   bool is_background = false;
+  bool collects_heap = false;
 };
 
 constexpr std::array<LaneLayout, kDiskLaneCount> kLaneLayouts{{{"control", 1},
                                                                {"log_write", 1},
                                                                {"log_background", 1},
-                                                               {"storage_write", 1, true},
-                                                               {"storage_read", 8},
-                                                               {"storage_backgr", 1, true},
-                                                               {"storage_compact", 1, true},
-                                                               {"storage_delete", 1, true},
-                                                               {"storage_verify", 1, true}}};
+                                                               {"storage_write", 1, true, true},
+                                                               {"storage_read", 8, false, true},
+                                                               {"storage_backgr", 1, true, true},
+                                                               {"storage_compact", 1, true, true},
+                                                               {"storage_delete", 1, true, true},
+                                                               {"storage_verify", 1, true, true}}};
 
 }  // namespace
 
 class ThreadedDisk::Lane {
  public:
   Lane(const LaneLayout& layout, Mailbox& mailbox)
-      : mailbox_(mailbox), job_start_times_(layout.thread_count, Instant::max()) {
+      : mailbox_(mailbox),
+        collects_heap_(layout.collects_heap),
+        job_start_times_(layout.thread_count, Instant::max()) {
     for (Instant& job_start_time : job_start_times_) {
       threads_.emplace_back([this, &job_start_time, is_background = layout.is_background] {
         if (is_background) request_background_priority();
@@ -69,6 +87,7 @@ class ThreadedDisk::Lane {
 
  private:
   void run_jobs(Instant& job_start_time) {
+    Instant collection_time;
     std::unique_lock lock(mutex_);
     while (true) {
       job_start_time = Instant::max();
@@ -80,11 +99,13 @@ class ThreadedDisk::Lane {
       lock.unlock();
       job->execute();
       mailbox_.post([job = std::move(job)] { job->complete(); });
+      if (collects_heap_) collect_heap_if_due(collection_time);
       lock.lock();
     }
   }
 
   Mailbox& mailbox_;
+  bool collects_heap_;
   mutable std::mutex mutex_;
   std::condition_variable has_work_;
   std::deque<std::unique_ptr<DiskJob>> jobs_;
