@@ -28,7 +28,7 @@ class SmallNodeBudget : public testing::Test {
   }
 
   MemoryBudget budget_{256 * kMebibyte};
-  const size_t max_table_bytes_ = budget_.get_row_table_bytes();
+  const double max_table_bytes_ = static_cast<double>(budget_.get_row_table_bytes());
 };
 
 TEST_F(SmallNodeBudget, TableKeepsItsSizeWhileTheResidentSizeFluctuates) {
@@ -46,7 +46,7 @@ TEST_F(SmallNodeBudget, LargeExcessLowersTheLimitsAtOnce) {
 
 TEST_F(SmallNodeBudget, LastingExcessLowersTheLimitsAndThenTheHeldSize) {
   EXPECT_NEAR(run_at_resident_size(206, 2 * kSamplesPerSecond), max_table_bytes_ / 8, 100);
-  EXPECT_NEAR(run_at_resident_size(195, 1), kTableBytes * 15 / 16, 100);
+  EXPECT_NEAR(run_at_resident_size(195, 1), kTableBytes * 15.0 / 16, 100);
 }
 
 TEST_F(SmallNodeBudget, TableGrowsToItsMaximumWhileTheResidentSizeIsConstant) {
@@ -61,8 +61,8 @@ TEST_F(SmallNodeBudget, LimitsReturnAtOnceAfterALongExcess) {
 
 TEST(MemoryBudget, LargeNodeEvictsBeforeTheCeiling) {
   MemoryBudget budget(10'000 * kMebibyte);
-  const size_t max_table_bytes = budget.get_row_table_bytes();
-  budget.set_table_bytes(max_table_bytes);
+  const auto max_table_bytes = static_cast<double>(budget.get_row_table_bytes());
+  budget.set_table_bytes(budget.get_row_table_bytes());
   budget.adapt_to_resident_bytes(8700 * kMebibyte);
   budget.adapt_to_resident_bytes(9250 * kMebibyte);
   EXPECT_NEAR(budget.get_row_table_bytes(), max_table_bytes / 2, 100);
