@@ -2,6 +2,7 @@
 
 #include "client/reads/hot_value_cache.h"
 #include "client/retry_identity.h"
+#include "client/watch_monitor.h"
 #include "client/writes/committer.h"
 
 namespace cirrus::client {
@@ -52,6 +53,7 @@ struct DatabaseContext {
   MutationList spare_mutations;
   HotValueCache hot_values{options.hot_value_cache_capacity};
   RetryIdentities retry_identities;
+  WatchMonitor watch_monitor{transport, read_versions, options};
   uint32_t watch_count = 0;
 };
 

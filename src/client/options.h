@@ -94,7 +94,7 @@ struct DatabaseOptions {
   size_t hot_value_cache_capacity = 1024;
 
   uint32_t max_watch_count = 10'000;
-  // A watch moves its two streams at this interval, in case both replicas are frozen.
+  // A watch moves its two streams within this time if one of their replicas is frozen or lags.
   Duration watch_renewal_interval = 10s;
 
   // The number of cached tenants above which those without a handle are evicted.

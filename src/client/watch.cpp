@@ -43,8 +43,14 @@ bool is_final(const Status& status) {
                             StorageReader::is_permanent_for_shard(status.get_error()));
 }
 
-// Holds one WatchRequest open at two replicas. The streams are not monitored, and a lagging
-// replica may not know that it lags, so the second stream replaces a failure detector.
+// Whether the watch must end or locate its shard again, instead of trying the next replica.
+bool should_end_round(const Status& status) {
+  return is_final(status) || status.has_error(ErrorCode::wrong_shard) ||
+         status.has_error(ErrorCode::tenant_not_found) || status.has_error(ErrorCode::timed_out);
+}
+
+// Holds one WatchRequest open at two replicas, until the WatchMonitor reports one as stale. That
+// takes seconds, so the second stream covers the time in which one replica is silent or lags.
 class WatchRound {
  public:
   // Uses each of `replicas` at most once, from `next_index` on, and advances `next_index`. Once no
@@ -59,10 +65,9 @@ class WatchRound {
         end_index_(next_index + replicas_.size()),
         single_stream_timeout_(single_stream_timeout) {}
 
-  Task<Status> wait_for_change(Duration timeout) {
+  Task<Status> wait_for_change() {
     std::optional<Status> status;
-    co_await race(store_result(watch_replicas(false), status), store_result(hedge_watch(), status),
-                  store_result(expire_after(timeout), status));
+    co_await race(store_result(watch_replicas(false), status), store_result(hedge_watch(), status));
     co_return *std::move(status);
   }
 
@@ -70,34 +75,55 @@ class WatchRound {
   bool was_refused() const { return was_refused_; }
 
  private:
-  static Task<Status> expire_after(Duration timeout) {
-    co_await sleep_for(timeout);
-    co_return Error{ErrorCode::timed_out, {}};
-  }
-
   Task<Status> hedge_watch() {
     co_await sleep_for(context_.options.stall_timeout);
     if (replicas_.size() == 1) co_await sleep_forever();
     const Status status = co_await watch_replicas(true);
-    if (status.has_error(ErrorCode::too_many_watches)) co_await sleep_forever();
-    co_return status;
+    if (!status.has_error(ErrorCode::too_many_watches)) co_return status;
+    co_return co_await retry_refused_hedge();
+  }
+
+  // The first stream stays at its replica, because no other is left in this round.
+  Task<Status> retry_refused_hedge() {
+    const Duration interval = context_.options.watch_renewal_interval;
+    while (true) {
+      co_await sleep_for(context_.runtime.get_random().draw_duration(interval / 2, interval));
+      for (Replica* replica : replicas_) {
+        if (replica == first_replica_) continue;
+        const Status status = co_await watch_replica(*replica, true);
+        if (should_end_round(status)) co_return status;
+      }
+    }
   }
 
   static Task<> wait_for_hedge_suspension(Replica& replica) {
     co_await replica.wait_for_watch_hedge_suspension();
   }
 
-  Task<Status> read_stream(const Replica& replica) {
+  Task<Status> read_item(const Replica& replica) {
     auto stream = context_.transport.open_stream(replica.get_endpoint(), request_);
     const Result<WatchFired> fired = co_await stream.read_next();
     co_return fired.to_status();
   }
 
+  Task<Status> read_stream(const Replica& replica) {
+    std::optional<Status> status;
+    co_await race(
+        store_result(read_item(replica), status),
+        store_result(context_.watch_monitor.wait_until_stale(replica.get_endpoint(), request_),
+                     status));
+    co_return *std::move(status);
+  }
+
+  Instant get_hedge_resume_time() const {
+    return context_.runtime.get_time() + context_.options.watch_renewal_interval;
+  }
+
   Task<Status> read_first_stream(Replica& replica) {
+    first_replica_ = &replica;
     const Status status = co_await read_stream(replica);
     if (status.has_error(ErrorCode::too_many_watches)) {
-      replica.suspend_watch_hedges(context_.runtime.get_time() +
-                                   context_.options.watch_renewal_interval);
+      replica.suspend_watch_hedges(get_hedge_resume_time());
     }
     co_return status;
   }
@@ -107,21 +133,26 @@ class WatchRound {
     if (replica.can_hedge_watch(context_.runtime.get_time())) {
       co_await race(store_result(read_stream(replica), status), wait_for_hedge_suspension(replica));
     }
+    if (status.has_value() && status->has_error(ErrorCode::too_many_watches)) {
+      replica.defer_watch_hedges(get_hedge_resume_time());
+    }
     co_return status.value_or(Error{ErrorCode::too_many_watches, {}});
+  }
+
+  Task<Status> watch_replica(Replica& replica, bool is_hedge) {
+    ++stream_count_;
+    const Status status =
+        co_await (is_hedge ? read_second_stream(replica) : read_first_stream(replica));
+    --stream_count_;
+    was_refused_ |= status.has_error(ErrorCode::too_many_watches);
+    co_return status;
   }
 
   Task<Status> watch_replicas(bool is_hedge) {
     Status status = Error{ErrorCode::unavailable, {}};
     while (next_index_ < end_index_) {
-      Replica& replica = *replicas_[next_index_++ % replicas_.size()];
-      ++stream_count_;
-      status = co_await (is_hedge ? read_second_stream(replica) : read_first_stream(replica));
-      --stream_count_;
-      was_refused_ |= status.has_error(ErrorCode::too_many_watches);
-      if (is_final(status) || status.has_error(ErrorCode::wrong_shard) ||
-          status.has_error(ErrorCode::tenant_not_found)) {
-        co_return status;
-      }
+      status = co_await watch_replica(*replicas_[next_index_++ % replicas_.size()], is_hedge);
+      if (should_end_round(status)) co_return status;
     }
     if (stream_count_ > 0) co_await sleep_for(single_stream_timeout_);
     if (was_refused_ && !is_hedge) status = Error{ErrorCode::too_many_watches, {}};
@@ -134,6 +165,7 @@ class WatchRound {
   size_t& next_index_;
   size_t end_index_;
   Duration single_stream_timeout_;
+  const Replica* first_replica_ = nullptr;
   uint32_t stream_count_ = 0;
   bool was_refused_ = false;
 };
@@ -208,13 +240,14 @@ Task<Status> WatchState::wait_for_change() {
     const Duration interval = options.watch_renewal_interval;
     WatchRound round(context_, request_, replicas, replica_index,
                      draw_backoff(random, failure_count, interval / 16, interval));
-    const Status fired =
-        co_await round.wait_for_change(random.draw_duration(interval / 2, interval));
+    const Instant start_time = context_.runtime.get_time();
+    const Status fired = co_await round.wait_for_change();
     if (is_final(fired)) co_return fired;
     // Even a timeout can mean that every cached replica is gone.
     StorageReader::forget_shard(*tenant_, target);
     if (!fired.has_error(ErrorCode::too_many_watches)) refusal_count = 0;
-    if (fired.has_error(ErrorCode::timed_out)) {
+    if (fired.has_error(ErrorCode::timed_out) ||
+        context_.runtime.get_time() - start_time > interval) {
       failure_count = 0;
     } else if (fired.has_error(ErrorCode::too_many_watches)) {
       co_await sleep_for(draw_backoff(random, refusal_count++, options.stall_timeout, interval));

@@ -45,9 +45,11 @@ class Replica {
   // Closes the second streams of this client's watches at the node, and permits none until
   // `end_time`, which leaves the node's capacity to first streams.
   void suspend_watch_hedges(Instant end_time) {
-    watch_hedge_resume_time_ = end_time;
+    defer_watch_hedges(end_time);
     watch_hedges_suspended_.notify_all();
   }
+  // Permits no new second stream until `end_time`, and keeps the open ones.
+  void defer_watch_hedges(Instant end_time) { watch_hedge_resume_time_ = end_time; }
   bool can_hedge_watch(Instant now) const { return now >= watch_hedge_resume_time_; }
   Suspension wait_for_watch_hedge_suspension() { return watch_hedges_suspended_.wait(); }
 

@@ -37,8 +37,75 @@ class WatchLimitFixture : public TransactionFixture {
     EXPECT_EQ(std::ranges::count_if(changes_, has_fired), changes_.size());
   }
 
+  // Returns the bytes that the client sends and receives during `duration`.
+  uint64_t measure_traffic(Duration duration) {
+    const Network& network = cluster_.get_client().get_runtime().get_network();
+    const uint64_t start_byte_count = network.transferred_byte_count;
+    world_.run_for(duration);
+    return network.transferred_byte_count - start_byte_count;
+  }
+
   std::vector<Future<Status>> changes_;
 };
+
+constexpr size_t kValueBytes = 20'000;
+
+// Each replica has capacity for 100 streams with a value of kValueBytes.
+class IdleWatches : public WatchLimitFixture {
+ protected:
+  IdleWatches()
+      : WatchLimitFixture({.max_stream_bytes = 100 * (kValueBytes + rpc::kRequestOverheadBytes)},
+                          1000) {}
+
+  void open_idle_watches(size_t watch_count) {
+    ASSERT_TRUE(cluster_.set_value("key", Bytes(kValueBytes, 'v')).is_ok());
+    open_watches(watch_count);
+    world_.run_for(30s);
+  }
+};
+
+TEST_F(IdleWatches, ResendNoValue) {
+  open_idle_watches(100);
+  EXPECT_LT(measure_traffic(60s), kValueBytes);
+  expect_watches_to_fire_after_a_change(500ms);
+}
+
+// In each 10 s, each of the three replicas refuses one second stream.
+TEST_F(IdleWatches, RetryFewRefusedSecondStreams) {
+  open_idle_watches(200);
+  EXPECT_LT(measure_traffic(60s), 30 * kValueBytes);
+  expect_watches_to_fire_after_a_change(500ms);
+}
+
+TEST_F(IdleWatches, RegainTheirSecondStreams) {
+  std::vector<Watch> other_watches;
+  ASSERT_TRUE(cluster_.set_value("other", Bytes(kValueBytes, 'v')).is_ok());
+  while (other_watches.size() < 135) other_watches.push_back(transaction_.watch("other"));
+  ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  world_.run_for(1s);
+  open_idle_watches(40);
+  other_watches.clear();
+  world_.run_for(30s);
+  cluster_.find_role(RoleKind::storage).pause();
+  expect_watches_to_fire_after_a_change(500ms);
+}
+
+TEST_F(IdleWatches, LeaveTwoPausedReplicas) {
+  open_idle_watches(30);
+  const ProcessList nodes = cluster_.find_roles(RoleKind::storage);
+  nodes[0]->pause();
+  nodes[1]->pause();
+  expect_watches_to_fire_after_a_change(database_.get_options().watch_renewal_interval);
+}
+
+// These replicas answer pings, so only the check of a version detects them.
+TEST_F(IdleWatches, LeaveTwoReplicasThatAreDisconnectedFromTheLogs) {
+  open_idle_watches(30);
+  ProcessList lagging_nodes = cluster_.find_roles(RoleKind::storage);
+  lagging_nodes.resize(2);
+  network_.partition(lagging_nodes, cluster_.find_roles(RoleKind::log));
+  expect_watches_to_fire_after_a_change(database_.get_options().watch_renewal_interval);
+}
 
 class ConnectionWatchLimit : public WatchLimitFixture {
  protected:

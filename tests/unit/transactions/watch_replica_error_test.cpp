@@ -57,13 +57,18 @@ TEST_P(WatchReplicaError, MovesTheWatchToAnotherReplica) {
   ASSERT_TRUE(transport.listen(endpoint.address).is_ok());
   const auto& replica = node.emplace<FailingReplica>(transport, endpoint.service, GetParam());
 
-  const Watch watch = transaction_.watch("key");
+  // Each watch begins at a random replica, and does not leave a healthy one.
+  std::vector<Future<Status>> changes(20);
+  for (Future<Status>& change : changes) {
+    change = start_task(transaction_.watch("key").wait_for_change());
+  }
   ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
-  const Future<Status> change = start_task(watch.wait_for_change());
-  ASSERT_EQ(wait_for_outcome(change, 30s), "pending");
+  world_.run_for(30s);
+  ASSERT_EQ(std::ranges::count_if(changes, &Future<Status>::is_ready), 0);
   EXPECT_GT(replica.request_count, 0);
   ASSERT_TRUE(cluster_.set_value("key", "new").is_ok());
-  EXPECT_EQ(wait_for_outcome(change, 1s), "ok");
+  world_.run_for(1s);
+  for (const Future<Status>& change : changes) EXPECT_EQ(wait_for_outcome(change, 0s), "ok");
 }
 
 }  // namespace
