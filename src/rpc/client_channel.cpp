@@ -10,6 +10,13 @@ namespace {
 
 constexpr int kChecksPerSilenceTimeout = 5;
 
+// Returns `delay`, changed by at most an eighth so that it ends at a multiple of a quarter of it.
+// The timers of all connections then share four wake-ups in each `delay`.
+Duration align_delay(Instant now, Duration delay) {
+  const Duration step = std::max(delay / 4, Duration(1));
+  return delay + step / 2 - (now.time_since_epoch() + delay + step / 2) % step;
+}
+
 }  // namespace
 
 bool is_refusal(const Error& error) {
@@ -126,7 +133,9 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
   };
   for (int silent_check_count = 0; silent_check_count < kChecksPerSilenceTimeout;) {
     if (is_idle()) co_await monitoring_needed_.wait();
-    co_await sleep_for(options_.silence_timeout / kChecksPerSilenceTimeout);
+    // A light client would otherwise wake up once more for nearly every request.
+    const Duration interval = options_.silence_timeout / kChecksPerSilenceTimeout;
+    co_await sleep_for(is_node_ ? interval : align_delay(runtime_.get_time(), interval));
     const bool is_queued =
         peer.has_handshake_input && !peer.is_handshake_computing && peer.encrypted == nullptr;
     has_peer_progressed_ |=

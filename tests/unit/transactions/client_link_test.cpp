@@ -1,3 +1,4 @@
+#include "protocol/storage_messages.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -35,6 +36,33 @@ TEST_F(ClientLink, QueuedReadsAreNotSentAgain) {
   for (const auto& read : reads) ASSERT_EQ(wait_for_outcome(read, 1us), "ok");
   world_.run_for(10s);
   EXPECT_LT(byte_count - initial_byte_count, kRowCount * kValueBytes * 3 / 2);
+}
+
+// A connection fails in one of its checks, so equal failure times show a shared wake-up.
+TEST_F(ClientLink, ConnectionsShareTheTimesOfTheirSilenceChecks) {
+  auto& transport = client_.emplace<rpc::Transport>(
+      client_.get_runtime(), rpc::TransportOptions{cluster_.get_cluster_file().cluster_id});
+  const std::vector<Address> nodes = cluster_.get_cluster_file().coordinators;
+  ASSERT_GE(nodes.size(), 3);
+  network_.partition({&client_}, cluster_.get_nodes());
+  const Duration start_time = world_.get_time();
+  std::vector<Future<Result<GetValueReply>>> replies;
+  for (const Address& node : nodes) {
+    replies.push_back(
+        start_task(make_task<Result<GetValueReply>>(transport.call({node, 1}, GetValueRequest{}))));
+    world_.run_for(10ms);
+  }
+  const auto count_failures = [&] {
+    return std::ranges::count_if(replies, &Future<Result<GetValueReply>>::is_ready);
+  };
+  int wake_count = 0;
+  for (ptrdiff_t failure_count = 0; failure_count < std::ssize(replies); ++wake_count) {
+    ASSERT_TRUE(world_.run_until([&] { return count_failures() > failure_count; }));
+    EXPECT_GT(world_.get_time() - start_time, transport.get_options().silence_timeout - 40ms);
+    world_.run_for(1ms);
+    failure_count = count_failures();
+  }
+  EXPECT_LE(wake_count, 2);
 }
 
 TEST_F(ClientLink, WatchClosesSilentConnections) {
