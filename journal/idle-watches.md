@@ -31,6 +31,10 @@ The renewal also hid two other needs:
   key's value, owner or tenant. It does so for writes, clears, dropped ranges and removed tenants.
 
 `WatchReplicaError.MovesTheWatchToAnotherReplica` relied on the renewal to reach its failing replica. It now opens 20 watches, with the same time limits.
+The check also closes silent connections, so `ClientLink.WatchClosesSilentConnections` stopped detecting its seeded bug. `NewWatchStreamClosesASilentConnection` does.
+
+Seed 880899 fails with this change on top of ba0adfaa (branch `next/seed-880899`), and takes another course without it. A read is blocked for 5 s, because after a lasting
+partition of one of four machines, the recovery waits for nodes that accept logs in three zones and finds two. Why it does not use the fourth machine is not known.
 
 ## What remains
 

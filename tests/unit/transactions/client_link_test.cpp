@@ -65,6 +65,25 @@ TEST_F(ClientLink, ConnectionsShareTheTimesOfTheirSilenceChecks) {
   EXPECT_LE(wake_count, 2);
 }
 
+// The first check of the replicas follows only after 6 s.
+TEST_F(ClientLink, NewWatchStreamClosesASilentConnection) {
+  const ProcessList replicas = cluster_.find_roles(RoleKind::storage);
+  const auto count_connections = [&] {
+    return std::ranges::count_if(replicas, [&](const Process* replica) {
+      return database_.get_transport().get_connection_state(replica->get_address()) ==
+             rpc::ConnectionState::established;
+    });
+  };
+  std::vector<Watch> watches;
+  while (watches.size() < 20) watches.push_back(transaction_.watch("key"));
+  world_.run_for(1s);
+  ASSERT_GT(count_connections(), 0);
+  network_.partition({&client_}, replicas);
+  ASSERT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  world_.run_for(2s);
+  EXPECT_EQ(count_connections(), 0);
+}
+
 TEST_F(ClientLink, WatchClosesSilentConnections) {
   const ProcessList replicas = cluster_.find_roles(RoleKind::storage);
   const Watch watch = transaction_.watch("key");
