@@ -25,6 +25,7 @@ class LoadRun {
   SimulatedCluster& get_cluster() { return cluster_; }
   CommitProber& get_prober() { return prober_; }
   const LoadShape& get_shape() const { return shape_; }
+  const traffic::LoadStatistics& get_statistics() const { return workload_.get_statistics(); }
 
   void start_clients();
 
