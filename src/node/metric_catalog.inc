@@ -73,6 +73,8 @@ CIRRUS_METRIC(log_subscriber_count, "Open stream subscriptions")
 CIRRUS_METRIC(log_records_total, "Appended records")
 CIRRUS_METRIC(log_syncs_total, "Durable writes")
 CIRRUS_METRIC(log_batches_sent_total, "Stream batches sent to subscribers")
+CIRRUS_METRIC(log_empty_batches_sent_total, "Stream batches without entries")
+CIRRUS_METRIC(log_batch_requests_total, "Requests for a batch of a paused stream")
 CIRRUS_METRIC(log_disk_batches_sent_total, "Stream batches that were read from the disk")
 CIRRUS_METRIC(log_sync_seconds, "Time from the start of a write until it is durable")
 

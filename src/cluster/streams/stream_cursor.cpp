@@ -76,6 +76,12 @@ class StreamCursor::Implementation {
     return true;
   }
 
+  void set_demand(StreamDemand demand) {
+    CIRRUS_ASSERT(options_.reports_demand);
+    demand_ = demand;
+    send_demand();
+  }
+
   const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
 
  private:
@@ -85,8 +91,20 @@ class StreamCursor::Implementation {
     std::optional<Version> end_version;
     // When the next item is due, before the failover's grace period.
     Instant due_time;
+    rpc::Endpoint endpoint;
+    uint64_t id = 0;
     std::optional<Result<StreamBatch>> received;
+    bool is_paused = false;  // By the last batch, unless a request has followed it.
+    bool has_reported_watches = false;
   };
+
+  void send_demand() {
+    if (!subscription_.has_value() || !subscription_->is_paused) return;
+    if (!demand_.has_waiter && demand_.has_watches == subscription_->has_reported_watches) return;
+    transport_.send(subscription_->endpoint, StreamDemandMessage{subscription_->id, demand_});
+    subscription_->is_paused = !demand_.has_waiter;
+    subscription_->has_reported_watches = demand_.has_watches;
+  }
 
   Duration get_heartbeat_interval() const {
     return options_.is_committed_only ? kCommittedOnlyHeartbeatInterval : kHeartbeatInterval;
@@ -198,8 +216,10 @@ class StreamCursor::Implementation {
       request.end_version = group.last_surviving_version.value_or(next->begin_version);
     }
     if (group.last_readable_version.has_value()) request.end_version = group.last_readable_version;
+    if (options_.reports_demand) request.subscription_id = runtime_.get_random().draw_bits();
     subscription_.emplace(Subscription{transport_.open_stream(replica.get_endpoint(), request),
-                                       replica.node.id, request.end_version, runtime_.get_time()});
+                                       replica.node.id, request.end_version, runtime_.get_time(),
+                                       replica.get_endpoint(), request.subscription_id});
     return {};
   }
 
@@ -221,7 +241,11 @@ class StreamCursor::Implementation {
     subscription_->due_time = runtime_.get_time() + get_heartbeat_interval();
     const bool is_news =
         item->end_version > position_ || item->known_committed_version > known_committed_version_;
-    if (!is_news) return std::nullopt;
+    subscription_->is_paused = item->is_paused;
+    if (!is_news) {
+      send_demand();
+      return std::nullopt;
+    }
 
     CIRRUS_ASSERT(item->end_version >= position_, "end_version {} is below position {}",
                   item->end_version, position_);
@@ -259,6 +283,7 @@ class StreamCursor::Implementation {
   ReplicaFailover failover_;
   Condition replica_failed_;
   Instant retry_time_;
+  StreamDemand demand_;
   std::optional<Subscription> subscription_;
 };
 
@@ -278,6 +303,8 @@ Task<Version> StreamCursor::wait_for_unavailable_generation() {
 bool StreamCursor::mark_committed(const HistoryPoint& point) {
   return implementation_->mark_committed(point);
 }
+
+void StreamCursor::set_demand(StreamDemand demand) { implementation_->set_demand(demand); }
 
 const std::shared_ptr<const ClusterView>& StreamCursor::get_view() const {
   return implementation_->get_view();

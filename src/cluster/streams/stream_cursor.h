@@ -16,6 +16,8 @@ struct StreamCursorOptions {
   // Whether to fail with stream_trimmed at the first such answer, instead of waiting for replicas
   // that may not have trimmed yet. This suits a reader that can start again at little cost.
   bool fails_at_first_trim = false;
+  // Whether the reader calls set_demand(), so that a busy log may pause the stream otherwise.
+  bool reports_demand = false;
   // The reader's own node. A replica on it is tried first.
   NodeId local_node = 0;
   // The timeline of the initial position, if it was not read under the current view.
@@ -49,6 +51,10 @@ class StreamCursor {
   // Treats the delivered versions up to `point` as committed. Returns false, and changes nothing,
   // unless the cursor reads under a view whose last timeline is that of `point`.
   bool mark_committed(const HistoryPoint& point);
+
+  // Tells the log what it does not know yet of `demand`, if it has paused the stream. Call it after
+  // each batch has been applied, and whenever the demand grows. Requires: `reports_demand`.
+  void set_demand(StreamDemand demand);
 
   // The view under which the last batch was read.
   const std::shared_ptr<const ClusterView>& get_view() const;

@@ -38,6 +38,11 @@ struct LogOptions {
   // interval takes precedence, because reads wait for it.
   size_t max_batches_per_second = 10'000;
   Duration max_batch_interval = 4ms;
+  // If a batch for each record and subscriber would exceed this rate, the log pauses the streams
+  // for which nothing waits. Their committed entries are sent at this interval, or at this size.
+  size_t max_unrequested_batches_per_second = 400;
+  Duration paused_batch_interval = 50ms;
+  size_t paused_batch_bytes = 64 * kKibibyte;
 
   // Reports to the sequencer are this far apart while the log acknowledges to the proxies instead.
   Duration max_report_interval = 4ms;

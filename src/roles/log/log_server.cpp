@@ -35,6 +35,7 @@ LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
   service_.add_handler(this, &LogServer::handle_trim);
   service_.add_handler(this, &LogServer::handle_read_tail);
   service_.add_handler(this, &LogServer::handle_subscribe);
+  service_.add_handler(&subscriptions_, &Subscriptions::record_demand);
   if (!sequencer.has_value()) return;
   open_tasks_.spawn(report_durable_versions(*sequencer));
   open_tasks_.spawn(monitor_sequencer(*sequencer));
@@ -77,7 +78,7 @@ void LogServer::handle_append(AppendMessage message) {
   ++record_count_;
   is_contended_ = message.is_contended;
   if (message.is_contended) context_.runtime.request_polling();
-  subscriptions_.set_contended(message.is_contended);
+  subscriptions_.record_append(message);
   if (record.previous_version > store_->get_last_version()) {
     gap_opened_.notify_all();
     if (reorder_buffer_.insert(std::move(record))) return;
@@ -310,6 +311,8 @@ std::vector<Metric> LogServer::get_metrics() const {
       make_metric("records_total", record_count_),
       make_metric("syncs_total", store_->get_sync_count()),
       make_metric("batches_sent_total", subscriptions_.get_batch_count()),
+      make_metric("empty_batches_sent_total", subscriptions_.get_empty_batch_count()),
+      make_metric("batch_requests_total", subscriptions_.get_request_count()),
       make_metric("disk_batches_sent_total", subscriptions_.get_disk_batch_count())};
   store_->get_sync_durations().append_metrics("sync", metrics);
   return metrics;

@@ -22,6 +22,7 @@ auto find_entry_after(const std::deque<StreamEntry>& entries, Version position) 
 void StreamCache::append(LogRecord record) {
   for (StreamPayload& part : record.payloads) {
     Queue& queue = queues_[part.stream];
+    queue.appended_byte_count += part.payload.size();
     queue.entries.push_back({record.version, std::move(part.payload)});
     byte_count_ += compute_entry_bytes(queue.entries.back());
     eviction_order_.push_back(&queue);
@@ -96,6 +97,11 @@ std::optional<Version> StreamCache::find_next_version(StreamId stream, Version p
   const auto entry = find_entry_after(queue->second.entries, position);
   if (entry == queue->second.entries.end()) return std::nullopt;
   return entry->version;
+}
+
+uint64_t StreamCache::count_appended_bytes(StreamId stream) const {
+  const auto queue = queues_.find(stream);
+  return queue == queues_.end() ? 0 : queue->second.appended_byte_count;
 }
 
 Suspension StreamCache::wait_for_entry(StreamId stream, Duration timeout) {

@@ -35,6 +35,9 @@ class StreamCache {
   // Returns the version of the first cached entry after `position`.
   std::optional<Version> find_next_version(StreamId stream, Version position) const;
 
+  // Returns the size of all payloads that `stream` has received, evicted ones included.
+  uint64_t count_appended_bytes(StreamId stream) const;
+
   // Resumes at the next entry of `stream`, or at wake_waiters().
   Suspension wait_for_entry(StreamId stream, Duration timeout);
   void wake_waiters();
@@ -45,6 +48,7 @@ class StreamCache {
   struct Queue {
     std::deque<StreamEntry> entries;
     Version evicted_version = 0;
+    uint64_t appended_byte_count = 0;
     Condition appended;
   };
 

@@ -1,8 +1,11 @@
 #include "roles/log/subscriptions.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
+#include "runtime/combinators.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::log_role {
@@ -14,21 +17,61 @@ constexpr Duration kMaxHeartbeatInterval = 10s;
 // A subscriber saves up its unused share for this long, so a burst of records is not delayed.
 constexpr Duration kBurstDuration = 2ms;
 
+// A log becomes busy after a burst of this duration's batches, and idle soon after its load ends.
+constexpr Duration kUnrequestedBurstDuration = 1s;
+constexpr Duration kMaxUnrequestedDebt = 100ms;
+
 }  // namespace
+
+Subscriptions::Subscriptions(Runtime& runtime, const LogOptions& options, LogStore& store)
+    : runtime_(runtime),
+      options_(options),
+      store_(store),
+      unrequested_batches_(static_cast<double>(options.max_unrequested_batches_per_second),
+                           kUnrequestedBurstDuration) {}
 
 Task<> Subscriptions::serve(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer) {
   request.heartbeat_interval =
       std::clamp(request.heartbeat_interval, kMinHeartbeatInterval, kMaxHeartbeatInterval);
+  Subscriber subscriber{.request = request};
+  uint64_t& id = subscriber.request.subscription_id;
+  if (id != 0 && !pausable_subscribers_.try_emplace(id, &subscriber).second) id = 0;
   const size_t weight = request.is_committed_only ? 0 : 1;
   subscriber_count_ += weight;
-  const Error end = co_await send_batches(request, writer);
-  subscriber_count_ -= weight;
+  const absl::Cleanup remove_subscriber = [&] {
+    subscriber_count_ -= weight;
+    pausable_subscribers_.erase(id);
+  };
+  const Error end = co_await send_batches(subscriber, writer);
   writer.fail(end);
 }
 
-Task<Error> Subscriptions::send_batches(SubscribeRequest& request,
+void Subscriptions::record_append(const AppendMessage& message) {
+  ++record_count_;
+  is_contended_ = message.is_contended;
+  const LogRecord& record = message.record;
+  commit_lag_ = std::max<Version>(record.previous_version - record.known_committed_version, 0);
+  const Instant now = runtime_.get_time();
+  if (unrequested_batches_.get_delay(now) < kMaxUnrequestedDebt) {
+    unrequested_batches_.take_tokens(static_cast<double>(subscriber_count_), now);
+  }
+}
+
+void Subscriptions::record_demand(const StreamDemandMessage& message) {
+  const auto entry = pausable_subscribers_.find(message.subscription_id);
+  if (entry == pausable_subscribers_.end()) return;
+  Subscriber& subscriber = *entry->second;
+  subscriber.has_watches = message.demand.has_watches;
+  if (message.demand.has_waiter) {
+    ++request_count_;
+    subscriber.window.record_request(get_moment());
+  }
+  subscriber.demand_changed.notify_all();
+}
+
+Task<Error> Subscriptions::send_batches(Subscriber& subscriber,
                                         rpc::StreamWriter<StreamBatch>& writer) {
-  Instant send_time;
+  SubscribeRequest& request = subscriber.request;
   while (true) {
     if (!writer.is_writable()) co_await writer.wait_until_writable();
     if (writer.is_closed()) co_return Error{ErrorCode::end_of_stream, {}};
@@ -51,28 +94,44 @@ Task<Error> Subscriptions::send_batches(SubscribeRequest& request,
       }
       batch = *std::move(disk_batch);
     }
-    batch.known_committed_version = store_.get_known_committed_version();
-    // Only the readers of the contended keys gain from polling, and their streams have entries.
-    batch.is_contended = is_contended_ && !request.is_committed_only && !batch.entries.empty();
-    request.position = batch.end_version;
-    writer.write(batch);
-    ++batch_count_;
+    send_batch(subscriber, std::move(batch), writer);
 
     if (request.position < get_readable_version(request)) {
       co_await wait_for_phase(TurnPhase::next_turn);
     } else if (store_.is_closed() || request.end_version.has_value()) {
       co_return store_.get_damage().value_or(Error{ErrorCode::end_of_stream, {}});
     } else if (request.is_committed_only) {
-      co_await wait_for_committed_entry(request);
+      const Instant now = runtime_.get_time();
+      co_await wait_for_committed_entry(
+          subscriber, now, now + get_time_until_tick(runtime_, request.heartbeat_interval));
     } else {
-      const Instant batch_time = runtime_.get_time();
-      send_time = compute_next_send_time(send_time);
-      co_await store_.wait_for_append(get_time_until_tick(runtime_, request.heartbeat_interval));
-      const Duration delay =
-          std::max(send_time, batch_time + compute_commit_slack()) - runtime_.get_time();
-      if (delay > 0s) co_await sleep_for(delay);
+      co_await wait_for_next_batch(subscriber);
     }
   }
+}
+
+void Subscriptions::send_batch(Subscriber& subscriber, StreamBatch batch,
+                               rpc::StreamWriter<StreamBatch>& writer) {
+  SubscribeRequest& request = subscriber.request;
+  const Instant now = runtime_.get_time();
+  if (request.subscription_id != 0 && batch.end_version >= store_.get_last_version()) {
+    subscriber.window.record_batch(unrequested_batches_.get_delay(now) > 0s, get_moment());
+  }
+  batch.known_committed_version = store_.get_known_committed_version();
+  // Only the readers of the contended keys gain from polling, and their streams have entries.
+  batch.is_contended = is_contended_ && !request.is_committed_only && !batch.entries.empty();
+  batch.is_paused = subscriber.window.is_paused();
+  batch.commit_lag = commit_lag_;
+  writer.write(batch);
+
+  request.position = batch.end_version;
+  subscriber.committed_position = request.is_committed_only
+                                      ? batch.end_version
+                                      : std::min(batch.end_version, batch.known_committed_version);
+  subscriber.sent_byte_count = store_.get_cache().count_appended_bytes(request.stream);
+  subscriber.batch_time = now;
+  ++batch_count_;
+  if (batch.entries.empty()) ++empty_batch_count_;
 }
 
 Version Subscriptions::get_readable_version(const SubscribeRequest& request) const {
@@ -98,29 +157,76 @@ Task<Result<StreamBatch>> Subscriptions::read_from_disk(const SubscribeRequest& 
   co_return batch;
 }
 
-// Returns when the stream has a new committed entry, the store closes, or a heartbeat is due.
-Task<> Subscriptions::wait_for_committed_entry(const SubscribeRequest& request) {
+Task<> Subscriptions::wait_for_next_batch(Subscriber& subscriber) {
+  const SubscribeRequest& request = subscriber.request;
+  subscriber.send_time = compute_next_send_time(subscriber.send_time);
+  if (subscriber.window.is_paused()) {
+    // A busy log is awake anyway, and heartbeats at its ticks would delay its appends.
+    const Instant deadline = subscriber.batch_time + request.heartbeat_interval;
+    co_await wait_while_paused(subscriber, deadline);
+    if (!subscriber.window.is_paused()) {
+      CIRRUS_PROBE("a subscriber requests a batch of a paused stream");
+      const Duration timeout = deadline - runtime_.get_time();
+      if (request.position >= store_.get_last_version() && !store_.is_closed() && timeout > 0s) {
+        co_await store_.wait_for_append(timeout);
+      }
+      co_return;
+    }
+  } else {
+    co_await store_.wait_for_append(get_time_until_tick(runtime_, request.heartbeat_interval));
+  }
+  const Duration delay =
+      std::max(subscriber.send_time, subscriber.batch_time + compute_commit_slack()) -
+      runtime_.get_time();
+  if (delay > 0s) co_await sleep_for(delay);
+}
+
+// Returns when a batch is due, or the subscriber requests one.
+Task<> Subscriptions::wait_while_paused(Subscriber& subscriber, Instant deadline) {
+  while (true) {
+    const bool has_watches = subscriber.has_watches;
+    const Duration interval = has_watches ? 0s : options_.paused_batch_interval;
+    co_await race(wait_for_committed_entry(subscriber, subscriber.batch_time + interval, deadline),
+                  wait_for_demand(subscriber, has_watches));
+    if (subscriber.has_watches == has_watches) co_return;
+  }
+}
+
+Task<> Subscriptions::wait_for_demand(Subscriber& subscriber, bool had_watches) {
+  while (subscriber.window.is_paused() && subscriber.has_watches == had_watches) {
+    co_await subscriber.demand_changed.wait();
+  }
+}
+
+// Returns once the stream has a committed entry after the committed position, but not before
+// `earliest_time`. It also returns at `deadline`, with a full batch, and when the store closes.
+Task<> Subscriptions::wait_for_committed_entry(const Subscriber& subscriber, Instant earliest_time,
+                                               Instant deadline) {
   StreamCache& cache = store_.get_cache();
-  const Instant deadline =
-      runtime_.get_time() + get_time_until_tick(runtime_, request.heartbeat_interval);
-  while (runtime_.get_time() < deadline && !store_.is_closed() &&
-         cache.covers(request.stream, request.position)) {
-    const Duration timeout = deadline - runtime_.get_time();
+  const StreamId stream = subscriber.request.stream;
+  const Version position = subscriber.committed_position;
+  for (Instant now = runtime_.get_time();
+       now < deadline && !store_.is_closed() && !has_full_batch(subscriber);
+       now = runtime_.get_time()) {
+    // With the next entry evicted, any progress of the known committed version may reach it.
     const std::optional<Version> version =
-        cache.find_next_version(request.stream, request.position);
+        cache.covers(stream, position) ? cache.find_next_version(stream, position) : position + 1;
     if (!version.has_value()) {
-      co_await cache.wait_for_entry(request.stream, timeout);
+      co_await cache.wait_for_entry(stream, deadline - now);
+    } else if (now < earliest_time) {
+      co_await cache.wait_for_entry(stream, std::min(earliest_time, deadline) - now);
     } else if (*version > store_.get_known_committed_version()) {
-      co_await store_.wait_for_append(timeout);
+      co_await store_.wait_for_append(deadline - now);
     } else {
       co_return;
     }
   }
-  // With the next entry evicted, any progress of the known committed version may reach it.
-  if (runtime_.get_time() < deadline && !store_.is_closed() &&
-      store_.get_known_committed_version() <= request.position) {
-    co_await store_.wait_for_append(deadline - runtime_.get_time());
-  }
+}
+
+bool Subscriptions::has_full_batch(const Subscriber& subscriber) const {
+  return !subscriber.request.is_committed_only &&
+         store_.get_cache().count_appended_bytes(subscriber.request.stream) >=
+             subscriber.sent_byte_count + options_.paused_batch_bytes;
 }
 
 Instant Subscriptions::compute_next_send_time(Instant previous_send_time) const {

@@ -19,6 +19,10 @@ void randomize_options(Random& random, LogOptions& options) {
   options.fenced_cache_lifetime = random.draw_duration(1ms, 5s);
   options.max_batch_bytes = draw_power_of_two(13, 19);
   options.max_batches_per_second = random.draw_boolean(0.8) ? 10'000 : 2'000;
+  // At the lowest rate even an idle log pauses its streams.
+  options.max_unrequested_batches_per_second = draw_power_of_two(0, 9);
+  options.paused_batch_interval = random.draw_duration(1ms, 100ms);
+  options.paused_batch_bytes = draw_power_of_two(10, 17);
 }
 
 }  // namespace cirrus::simulator

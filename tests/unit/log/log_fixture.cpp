@@ -9,6 +9,7 @@ constexpr NodeId kDriverNode = 99;
 Task<> run_reader(rpc::Transport& transport, ViewHolder& views, StreamId stream,
                   StreamCursorOptions options, StreamReader& reader) {
   StreamCursor cursor(transport, views, stream, reader.position, options);
+  reader.cursor = &cursor;
   while (true) {
     Result<CursorBatch> next = co_await cursor.read_next();
     if (!next.is_ok()) {

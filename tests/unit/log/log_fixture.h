@@ -55,6 +55,7 @@ struct StreamReader {
   size_t batch_count = 0;
   size_t rollback_count = 0;
   std::optional<Error> error;
+  StreamCursor* cursor = nullptr;  // Valid until `error` is set.
 };
 
 // Log nodes, and a driver process that plays the proxy, the sequencer, the controller and the

@@ -59,6 +59,8 @@ class WatchIndex {
     Condition changed_;
   };
 
+  bool has_subscriptions() const { return !subscriptions_.empty(); }
+
   void notify_key(BytesView key, Version version) {
     notify_while(key, version, [key](BytesView watched_key) { return watched_key == key; });
   }

@@ -57,6 +57,8 @@ Task<> wait_for_view_change(ViewHolder& views) { co_await views.wait_for_change(
 }  // namespace
 
 Task<> StreamApplier::follow_stream() {
+  TaskGroup demand_tasks(state_.get_runtime().get_scheduler());
+  demand_tasks.spawn(report_new_waiters());
   while (!state_.termination.is_stranded()) {
     Status status = co_await read_logs();
     cursor_.reset();
@@ -77,9 +79,11 @@ Task<Status> StreamApplier::read_logs() {
   const VersionTracker& versions = state_.versions;
   StreamCursor& cursor = cursor_.emplace(
       state_.context.transport, state_.context.views, state_.team, versions.get_applied(),
-      StreamCursorOptions{.local_node = state_.context.node.id,
+      StreamCursorOptions{.reports_demand = true,
+                          .local_node = state_.context.node.id,
                           .timeline = versions.locate_version(versions.get_applied()).timeline});
   while (!state_.termination.is_stranded()) {
+    report_demand();
     Result<CursorBatch> next = co_await cursor.read_next();
     CIRRUS_CO_RETURN_IF_ERROR(next);
     const std::optional<Version> fork_version = truncate_at_fork(
@@ -131,6 +135,19 @@ Task<> StreamApplier::consume_batch(std::shared_ptr<const ClusterView> view,
   // A fetch that waits for a stalled disk keeps all later mutations of incomplete ranges.
   if (fetch_version_ != kNever && deferred_byte_count_ > kMaxDeferredBytes) {
     co_await fetch_ended_.wait();
+  }
+}
+
+void StreamApplier::report_demand() {
+  if (!cursor_.has_value()) return;
+  cursor_->set_demand({state_.versions.has_stream_waiters(), state_.watches.has_subscriptions()});
+}
+
+// A new watch awaits the commit of its version, so it is reported too.
+Task<> StreamApplier::report_new_waiters() {
+  while (true) {
+    co_await state_.versions.wait_for_stream_waiter();
+    report_demand();
   }
 }
 
@@ -186,6 +203,8 @@ Task<> StreamApplier::apply_batch(const CursorBatch& batch) {
     if (state_.termination.is_stranded()) co_return;
     state_.versions.mark_applied(entry.version);
   }
+  state_.transfers.record_commit_delay(Duration(1s) / kVersionsPerSecond *
+                                       std::min(batch.batch.commit_lag, kVersionsPerSecond));
   advance_versions(batch.batch.end_version, batch.batch.known_committed_version);
   state_.versions.detect_salvage(state_.context.metadata.get_metadata());
 }
@@ -207,12 +226,6 @@ void StreamApplier::roll_back(Version version) {
 
 void StreamApplier::advance_versions(Version applied_version, Version log_committed_version) {
   if (!state_.versions.is_following_stream()) state_.context.health_changed.notify_all();
-  // Earlier batches of an idle cluster have all committed, so they show no delay.
-  const Version uncommitted_span =
-      std::exchange(batch_end_version_, applied_version) - log_committed_version;
-  state_.transfers.record_commit_delay(from_seconds(
-      static_cast<double>(std::clamp<Version>(uncommitted_span, 0, kVersionsPerSecond)) /
-      kVersionsPerSecond));
   state_.versions.mark_applied(applied_version);
   state_.versions.mark_committed(log_committed_version, state_.context.views.get()->state);
   const Version committed = state_.versions.get_committed();

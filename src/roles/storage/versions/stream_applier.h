@@ -70,6 +70,8 @@ class StreamApplier {
   Task<Status> read_logs();
   Task<Status> read_returned_logs(Error end_of_logs);
   Task<> consume_batch(std::shared_ptr<const ClusterView> view, const CursorBatch& batch);
+  void report_demand();
+  Task<> report_new_waiters();
   bool must_wait_for_memory() const;
   Task<> wait_for_memory();
   Task<> persist_committed_versions();
@@ -120,7 +122,6 @@ class StreamApplier {
   Version quarantined_version_ = 0;
 
   bool is_replaying_ = false;
-  Version batch_end_version_ = 0;
   Version log_committed_version_ = 0;
   double recent_bytes_ = 0;
   uint64_t mutation_count_ = 0;

@@ -45,8 +45,13 @@ class VersionTracker {
   }
 
   // They take the arguments of MonotonicValue::wait_until_at_least().
-  auto wait_until_applied(auto... arguments) { return applied_.wait_until_at_least(arguments...); }
+  // A wait for the stream makes the logs resume it, if they have paused it.
+  auto wait_until_applied(auto... arguments) {
+    waiter_added_.notify_all();
+    return applied_.wait_until_at_least(arguments...);
+  }
   auto wait_until_committed(auto... arguments) {
+    waiter_added_.notify_all();
     return committed_.wait_until_at_least(arguments...);
   }
   auto wait_until_durable(auto... arguments) { return durable_.wait_until_at_least(arguments...); }
@@ -71,6 +76,8 @@ class VersionTracker {
   void set_followed_view(const std::shared_ptr<const ClusterView>& view) {
     if (followed_view_ != view) followed_view_ = view;
   }
+  bool has_stream_waiters() const { return applied_.has_waiters() || committed_.has_waiters(); }
+  Suspension wait_for_stream_waiter() { return waiter_added_.wait(); }
   void start_version(Version version);
   // They end the UnsalvagedFork if an entry, or the metadata, shows that a salvage has kept the
   // team. A commit proxy of an older version writes no entry for that.
@@ -108,6 +115,7 @@ class VersionTracker {
   MonotonicValue applied_;
   MonotonicValue committed_;
   MonotonicValue durable_;
+  Condition waiter_added_;
   Version started_version_ = 0;
   Version seed_correction_version_ = kNever;  // Of a seed's first entry, once that has started.
   std::set<Version> salvaged_versions_;       // At most one for each forced recovery.
