@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "runtime/disk_space.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::storage {
 namespace {
@@ -218,7 +219,8 @@ Task<> Persister::adapt_budget() {
     }
     state_.engine->set_write_rate(choose_write_rate());
     const bool is_half_full = resident_bytes > state_.options.memory_bytes / 2;
-    co_await sleep_for(is_half_full ? kShortBudgetInterval : kBudgetInterval);
+    co_await sleep_until_tick(state_.get_runtime(),
+                              is_half_full ? kShortBudgetInterval : kBudgetInterval);
   }
 }
 
