@@ -9,6 +9,10 @@ namespace cirrus {
 
 struct ReadVersionProxyOptions {
   PacingOptions pacing = {100us, 1500us, 160'000};
+  // Batches are also this far apart for each active connection of all proxies, up to the pacing's
+  // max_interval. As many clients that send without a pause would cause a longer interval by their
+  // rate.
+  Duration interval_per_connection = 6us;
   size_t max_batches_in_flight = 16;
   // Above this rate, a proxy with more than its share of the requests redirects some clients.
   double min_balanced_requests_per_second = 2000;

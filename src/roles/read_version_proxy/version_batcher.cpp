@@ -35,6 +35,7 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
 void VersionBatcher::add_request(const ReadVersionRequest& request,
                                  rpc::Responder<ReadVersionReply> responder) {
   pacer_.count_transactions(request.transaction_count);
+  active_connections_.record_request(responder.get_connection_id(), context_.runtime.get_time());
   const TenantId tenant = responder.get_principal().tenant;
   std::optional<TenantSlots::Slot> slot = slots_.try_acquire(tenant);
   size_t& queued_count = queued_request_counts_[responder.get_connection_id()];
@@ -73,15 +74,27 @@ VersionBatcher::Batch& VersionBatcher::get_next_batch() {
   return *next_batch_;
 }
 
+Duration VersionBatcher::compute_batch_delay() const {
+  const Instant now = context_.runtime.get_time();
+  const Duration delay = pacer_.get_delay(now, is_contended_);
+  if (is_contended_) return delay;
+  const size_t connection_count =
+      active_connections_.get_count() * context_.views.get()->read_version_proxies.size();
+  const Duration interval =
+      std::min(options_.interval_per_connection * static_cast<int64_t>(connection_count),
+               options_.pacing.max_interval);
+  return std::max(delay, last_send_time_ + interval - now);
+}
+
 Task<> VersionBatcher::send_batches() {
   while (true) {
     while (!next_batch_.has_value()) co_await has_next_batch_.wait();
     co_await batch_tasks_.wait_until_at_most(options_.max_batches_in_flight - 1);
-    const Duration delay = pacer_.get_delay(context_.runtime.get_time(), is_contended_);
+    const Duration delay = compute_batch_delay();
     if (delay > 0s) co_await sleep_for(delay);
     co_await wait_for_phase(TurnPhase::end_of_turn);
     pacer_.record_batch_start(context_.runtime.get_time());
-    next_batch_->send_time = context_.runtime.get_time();
+    next_batch_->send_time = last_send_time_ = context_.runtime.get_time();
     sent_batches_.emplace(batch_count_, *std::exchange(next_batch_, std::nullopt));
     batch_tasks_.spawn(run_batch(batch_count_++));
   }

@@ -9,6 +9,7 @@
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/read_version_proxy/client_balancer.h"
+#include "roles/read_version_proxy/connection_counter.h"
 #include "roles/read_version_proxy/last_write_query.h"
 #include "roles/read_version_proxy/read_version_proxy.h"
 #include "rpc/responder.h"
@@ -58,6 +59,7 @@ class VersionBatcher {
   };
 
   Batch& get_next_batch();
+  Duration compute_batch_delay() const;
   Task<> send_batches();
   Task<> run_batch(uint64_t batch_index);
   void release_requests(const Batch& batch);
@@ -71,6 +73,8 @@ class VersionBatcher {
   HealthReporter& health_;
   std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
   BatchPacer pacer_;
+  ConnectionCounter active_connections_;
+  Instant last_send_time_;
   ClientBalancer balancer_;
   TenantSlots slots_;
   TenantSlots first_read_slots_;
