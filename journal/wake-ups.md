@@ -32,3 +32,5 @@ moderation for 10 ms. A chain of dependent reads thus waits once, for at most 2 
 
 The slow streams were removed although `tenant-mix` gains from them, because nearly all its reads are first reads. By reasoning, any other read at a
 fresh version waits one more round trip, and a read of a key that was just written two. Moderation merges most of the same wake-ups.
+
+A later design pauses streams only while few reads wait for them, and moderates only frequent reads: `paused-streams.md`.
