@@ -86,6 +86,9 @@ def main() -> None:
     parser.add_argument("--storage-nodes", type=int, default=300)
     parser.add_argument("--log-nodes", type=int, default=17)
     parser.add_argument("--stateless-nodes", type=int, default=20)
+    parser.add_argument(
+        "--start-options", default="", help="for `local start`, such as role counts"
+    )
     parser.add_argument("--workload", default="tenant-mix")
     parser.add_argument("--tenants", type=int, default=4000)
     parser.add_argument("--keys", type=int, default=2_000_000)
@@ -101,7 +104,8 @@ def main() -> None:
                 arguments,
                 f"local start --directory {directory} --base-port {arguments.base_port} "
                 f"--storage-nodes {arguments.storage_nodes} --log-nodes {arguments.log_nodes} "
-                f"--stateless-nodes {arguments.stateless_nodes} -- --memory 256MiB",
+                f"--stateless-nodes {arguments.stateless_nodes} {arguments.start_options} "
+                "-- --memory 256MiB",
             )
             print(json.dumps(measure_load(arguments, Path(directory) / "cirruskv.cluster")))
         finally:
