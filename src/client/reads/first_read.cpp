@@ -5,12 +5,19 @@ namespace {
 
 // The limit keeps a request that is delayed from reading a version above those that the resolver
 // has examined. It estimates the committed version by the clock, which affects only the hit rate.
-ReadContext make_speculative_context(const DatabaseContext& database, const TenantShards& tenant) {
+ReadContext make_speculative_context(const DatabaseContext& database, const TenantShards& tenant,
+                                     KeyRangeView range) {
   // This version may never commit. The validation accepts the result only if the range has no
   // write between it and the read version, so the result never shows an uncommitted write.
   if (tenant.is_conflicting_commit_pending()) return {tenant.id, tenant.conflicting_version};
   constexpr Duration kMaxObservationAge = 1s;
   const VersionObservation& observation = database.observation;
+  // The node requests this version from its log while the client waits for its read version.
+  if (database.committer.get_recent_writes().has_write(tenant.id, range,
+                                                       database.runtime.get_time())) {
+    CIRRUS_PROBE("a first read waits for the client's own commit");
+    return {tenant.id, observation.version};
+  }
   const Duration age =
       observation.time.has_value() ? database.runtime.get_time() - *observation.time : kNoTimeout;
   // A read has half the hops of a read version, and may wait twice: for its turn and for a disk.
@@ -53,8 +60,9 @@ Task<bool> validate_reply(Attempt& attempt, const Validation& validation,
 // Both overloads return nothing unless the result holds at the read version.
 Task<std::optional<GetRangeReply>> speculate(Attempt& attempt, ShardTarget target,
                                              GetRangeRequest& request) {
-  const std::optional<Validation> validation =
-      attempt.request_validation({target.begin, target.end}, false);
+  const KeyRangeView range{target.begin, target.end};
+  request.context = make_speculative_context(attempt.get_context(), *attempt.get_tenant(), range);
+  const std::optional<Validation> validation = attempt.request_validation(range, false);
   if (!validation.has_value()) co_return std::nullopt;
   Result<GetRangeReply> page =
       co_await attempt.get_context().storage.read_shard(*attempt.get_tenant(), target, request);
@@ -69,8 +77,10 @@ Task<std::optional<GetValueReply>> speculate(Attempt& attempt, ShardTarget targe
   std::optional<GetValueReply> cached =
       database.hot_values.find_value(tenant.id, request.key, database.runtime.get_time());
   const bool is_cached = cached.has_value();
+  const Bytes end_key = get_key_after(request.key);
+  request.context = make_speculative_context(database, tenant, {request.key, end_key});
   const std::optional<Validation> validation =
-      attempt.request_validation({request.key, get_key_after(request.key)}, is_cached);
+      attempt.request_validation({request.key, end_key}, is_cached);
   if (!validation.has_value()) co_return std::nullopt;
   Result<GetValueReply> reply = std::move(cached).value_or(GetValueReply{});
   if (!is_cached) reply = co_await database.storage.read_shard(tenant, target, request);
@@ -104,7 +114,6 @@ Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, Shar
   const Attempt::AdmissionGuard admission(attempt, replicas);
   if (!admission.is_admitted()) co_await admission.wait_until_admitted();
   if (attempt.should_speculate()) {
-    request.context = make_speculative_context(attempt.get_context(), *attempt.get_tenant());
     auto reply = co_await speculate(attempt, target, request);
     if (reply.has_value()) co_return *std::move(reply);
   }

@@ -95,6 +95,7 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
     if (reply.is_ok()) {
       observation_.record(reply->version, runtime_.get_time());
       margin_.record_success();
+      recent_writes_.record_commit(request.tenant, request.mutations, runtime_.get_time());
     }
     if (reply.is_ok() || !should_resend(reply.get_error().code)) co_return reply;
     CIRRUS_CO_RETURN_IF_ERROR(check_read_version(request));

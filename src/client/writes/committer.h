@@ -6,6 +6,7 @@
 #include "client/reads/storage_reader.h"
 #include "client/retry_identity.h"
 #include "client/writes/expiry_margin.h"
+#include "client/writes/recent_writes.h"
 
 namespace cirrus::client {
 
@@ -24,6 +25,8 @@ class Committer {
   // Ends the read reservation of an attempt that will send no commit, so that other writers need
   // not wait for its expiry.
   void release_reservation(TenantId tenant, RetryIdentity identity);
+
+  const RecentWrites& get_recent_writes() const { return recent_writes_; }
 
  private:
   Task<> send_empty_commit(TenantId tenant, RetryIdentity identity);
@@ -48,6 +51,7 @@ class Committer {
   StorageReader& storage_;
   const DatabaseOptions& options_;
   VersionObservation& observation_;
+  RecentWrites recent_writes_;
   ProxyCaller proxies_;
   ExpiryMargin margin_;
   CommitId last_id_;

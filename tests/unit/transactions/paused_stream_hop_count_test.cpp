@@ -41,6 +41,15 @@ class StreamHopCount : public TransactionFixture, public testing::WithParamInter
     co_return world_.get_time() - start_time;
   }
 
+  Task<Duration> time_read_after_write() {
+    const Bytes key = fmt::format("key/{}", ++change_count_);
+    EXPECT_EQ(get_outcome_name(co_await write_value(key, "new")), "ok");
+    const Duration start_time = world_.get_time();
+    Transaction transaction(database_);
+    EXPECT_EQ(*co_await transaction.get(key), "new");
+    co_return world_.get_time() - start_time;
+  }
+
   // From the acknowledgment of the change.
   Task<Duration> time_watch() {
     Transaction transaction(database_);
@@ -70,6 +79,9 @@ class StreamHopCount : public TransactionFixture, public testing::WithParamInter
   double measure_reads(Duration pause) {
     return measure_hop_count(&StreamHopCount::time_dependent_read, pause);
   }
+  double measure_reads_after_writes(Duration pause) {
+    return measure_hop_count(&StreamHopCount::time_read_after_write, pause);
+  }
   double measure_watches() { return measure_hop_count(&StreamHopCount::time_watch, 0s); }
 
   uint64_t change_count_ = 0;
@@ -81,6 +93,10 @@ TEST_P(StreamHopCount, RareDependentReadCostsAtMostOneExchangeWithALog) {
 
 TEST_P(StreamHopCount, FrequentDependentReadsDoNotWaitForTheStream) {
   EXPECT_LE(measure_reads(0s), 2.2);
+}
+
+TEST_P(StreamHopCount, ReadOfAJustWrittenKeyIsNotRepeated) {
+  for (const Duration pause : {230ms, 0ms}) EXPECT_LE(measure_reads_after_writes(pause), 4.2);
 }
 
 TEST_P(StreamHopCount, WatchFiresWithTheNextRecord) { EXPECT_LE(measure_watches(), 4.2); }
