@@ -37,14 +37,18 @@ Simulated, with hops of 2 ms and a second client that writes all the time (`Stre
 |---|---|---|
 | A dependent read, four times a second | 2.00 | 3.83 |
 | Dependent reads of one client without a pause | 2.00 | 2.06 |
+| A transaction that reads the key that its client has just written | 4.00 | 4.00; at first 7.66 to 7.99 |
 | From the acknowledgment of a change to its watch | 3.79 | 3.58 |
+
+The guess was that the window would also rescue a client that reads its own writes. It did not: each miss made the next request late enough to count as rare. The client now remembers its
+last 16 written keys for 100 ms, and reads those at an exact version. Clients of 0.3.0, and a read of another client's write of the last 50 ms, still take eight hops on a busy cluster.
 
 After the loss of every log of a busy group, which no promise covers, the storage nodes lack up to 50 ms more of the last commits. They also know of commits that much later, which matters
 only if every log of a group is old and no proxy or sequencer has survived.
 
 ## Results
 
-`benchmarks/local_fleet.py --start-delay 14 --warmup 6 --duration 10`, alternately, three runs each. The second column also has the moderation rule below.
+`benchmarks/local_fleet.py --start-delay 14 --warmup 6 --duration 10`, alternately, three runs each. The second column also has the changes under "Other fixed costs", but not the client's.
 
 | | Before | Paused streams |
 |---|---|---|
