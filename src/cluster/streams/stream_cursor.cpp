@@ -30,8 +30,8 @@ class StreamCursor::Implementation {
         options_(options),
         position_(position),
         known_committed_version_(position),
-        failover_(options.local_node, runtime_.get_random().draw_bits(),
-                  options.fails_at_first_trim) {}
+        last_subscription_id_(runtime_.get_random().draw_bits()),
+        failover_(options.local_node, last_subscription_id_, options.fails_at_first_trim) {}
 
   Task<Result<CursorBatch>> read_next() {
     if (views_.get() == nullptr) co_await views_.wait_for_generation(0);
@@ -216,7 +216,7 @@ class StreamCursor::Implementation {
       request.end_version = group.last_surviving_version.value_or(next->begin_version);
     }
     if (group.last_readable_version.has_value()) request.end_version = group.last_readable_version;
-    if (options_.reports_demand) request.subscription_id = runtime_.get_random().draw_bits();
+    if (options_.reports_demand) request.subscription_id = ++last_subscription_id_;
     subscription_.emplace(Subscription{transport_.open_stream(replica.get_endpoint(), request),
                                        replica.node.id, request.end_version, runtime_.get_time(),
                                        replica.get_endpoint(), request.subscription_id});
@@ -280,6 +280,7 @@ class StreamCursor::Implementation {
   std::shared_ptr<const ClusterView> view_;
   Version position_;
   Version known_committed_version_;
+  uint64_t last_subscription_id_;  // Starts at a random value, which also seeds the failover.
   ReplicaFailover failover_;
   Condition replica_failed_;
   Instant retry_time_;
