@@ -74,13 +74,17 @@ class StalledMember : public testing::Test {
     return false;
   }
 
-  void expect_problem(const Process& node, std::string_view cause) {
+  testing::AssertionResult has_problem(const Process& node, std::string_view cause) {
     const ClusterStatus status =
         cluster->run(fetch_cluster_status(cluster->get_transport(), cluster->get_cluster_file()));
     const std::string prefix = fmt::format("Node {} {}", node.get_address().to_string(), cause);
-    EXPECT_TRUE(std::ranges::any_of(status.problems, [&](const std::string& problem) {
-      return problem.starts_with(prefix);
-    })) << testing::PrintToString(status.problems);
+    const bool is_listed = std::ranges::any_of(
+        status.problems, [&](const std::string& problem) { return problem.starts_with(prefix); });
+    return testing::AssertionResult(is_listed) << testing::PrintToString(status.problems);
+  }
+
+  void expect_problem(const Process& node, std::string_view cause) {
+    EXPECT_TRUE(has_problem(node, cause));
   }
 
   void expect_full_replication() {
@@ -164,9 +168,17 @@ TEST_F(StalledMember, RestartLoopEndsInAReplacement) {
   start_cluster({1, 1, 1, 1});
   Process& node = *list_members().front();
   fail_flushes(node);
-  run_for(60s);
-  expect_problem(node, "restarts repeatedly");
-  run_for(60s);
+  // The delays of the restarts are random, so the replacement may be complete before 60 s.
+  const Duration start_time = cluster->get_world().get_time();
+  const auto get_elapsed_time = [&] { return cluster->get_world().get_time() - start_time; };
+  bool was_reported = false;
+  while (get_elapsed_time() < 60s) {
+    was_reported |= static_cast<bool>(has_problem(node, "restarts repeatedly"));
+    run_for(std::clamp<Duration>(60s - get_elapsed_time(), 0s, 1s));
+  }
+  EXPECT_TRUE(was_reported);
+  EXPECT_TRUE(has_problem(node, "restarts repeatedly") || !is_member(node));
+  run_for(120s - get_elapsed_time());
   EXPECT_EQ(std::ranges::count(list_members(), &node), 0);
   expect_full_replication();
 }
