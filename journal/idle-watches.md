@@ -34,7 +34,7 @@ The renewal also hid two other needs:
 The check also closes silent connections, so `ClientLink.WatchClosesSilentConnections` stopped detecting its seeded bug. `NewWatchStreamClosesASilentConnection` does.
 
 Seed 880899 fails with this change on top of ba0adfaa (branch `next/seed-880899`), and takes another course without it. A read is blocked for 5 s, because after a lasting
-partition of one of four machines, the recovery waits for nodes that accept logs in three zones and finds two. Why it does not use the fourth machine is not known.
+partition of one of four machines, the recovery waits for nodes that accept logs in three zones and finds two. The fourth machine is [still opening its storage](open-leads.md#failing-seeds).
 
 ## What remains
 

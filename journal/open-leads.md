@@ -19,6 +19,7 @@ otherwise. Paths are below `src/`.
 
 | Seed | Failure | Cause |
 |---|---|---|
+| 880899 on branch `next/seed-880899` | A read is blocked for 5 s after a partition of one of four machines. | A restarted node is still opening RocksDB, so it has not registered and cannot take a log. The open compacts 296 KB, probably to remove range tombstones, which takes 72 s at the seed's 4 KiB/s. The run injects its next failure once the cluster is fully replicated without that node. Either the run must wait for every running node, or a node must register before its storage opens. |
 | 920015695 at a790f43 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
 | 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
 | 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants its base credit before it knows the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
