@@ -54,7 +54,7 @@ void add_time_sample(Manifest& manifest, TimeSample sample) {
   if (sample.version < samples.back().version) return;
   sample.time = std::max(sample.time, samples.back().time + 1us);
   // Of consecutive samples with one version, only the first and the last carry information.
-  if (samples.size() > 1 && samples.back().version == samples[samples.size() - 2].version) {
+  if (samples.size() > 1 && sample.version == samples[samples.size() - 2].version) {
     samples.pop_back();
   }
   samples.push_back(sample);

@@ -36,6 +36,24 @@ Result<Window> find_window(std::span<const Window> windows, const RestorePoint& 
                     windows.size() > 1 ? "s" : "", listing);
 }
 
+// Fails if the last sample up to `time` is stale, because the commits between it and the next
+// sample may lie on either side of `time`.
+Result<Version> find_version_at(std::span<const TimeSample> samples, UnixTime time) {
+  constexpr Duration kMaxSampleAge = 250ms;
+  const auto next = std::ranges::upper_bound(samples, time, {}, &TimeSample::time);
+  if (next == samples.begin()) return Version{0};
+  const TimeSample& previous = *std::prev(next);
+  if (next == samples.end() || next->version == previous.version ||
+      time - previous.time <= kMaxSampleAge) {
+    return previous.version;
+  }
+  return make_error(ErrorCode::not_restorable,
+                    "the backup has no version for time {}, because a failure has interrupted its "
+                    "time samples; use --version with one of the {}",
+                    format_time(time),
+                    describe_window({previous.version, next->version, previous.time, next->time}));
+}
+
 void apply_change(const CatalogChange& change, std::map<TenantId, CatalogTenant>& tenants,
                   TenantCatalog& catalog) {
   if (change.tenant.has_value()) tenants[change.tenant->id] = *change.tenant;
@@ -64,10 +82,9 @@ Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoin
     const Result<Manifest> manifest = co_await repository.find_manifest(
         *window, [&](const Manifest& probed) { return probed.get_end_time() >= *point.time; });
     CIRRUS_CO_RETURN_IF_ERROR(manifest);
-    version = window->first_pass.end.version;
-    for (const TimeSample& sample : manifest->time_samples) {
-      if (sample.time <= *point.time) version = std::max(version, sample.version);
-    }
+    const Result<Version> sampled_version = find_version_at(manifest->time_samples, *point.time);
+    CIRRUS_CO_RETURN_IF_ERROR(sampled_version);
+    version = std::max(window->first_pass.end.version, *sampled_version);
   }
 
   Result<Manifest> manifest = co_await repository.find_manifest(

@@ -30,8 +30,8 @@ struct RestorePlan {
   SequenceNumber last_sequence = 0;
 };
 
-// Fails with not_restorable, and then lists the windows. If windows of several incarnations contain
-// the point, it uses the newest.
+// Fails with not_restorable, and then lists the windows or the time samples around the point. If
+// windows of several incarnations contain the point, it uses the newest.
 Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoint point);
 
 Task<Result<TenantCatalog>> read_catalog(const Repository& repository, RestorePlan plan);

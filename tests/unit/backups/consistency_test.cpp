@@ -159,5 +159,26 @@ TEST_F(BackupConsistency, ATimeSelectsTheCommitsBeforeItDespiteOneWrongClock) {
   EXPECT_EQ(describe(restore_copy({.time = time + 10min})), "not_restorable");
 }
 
+TEST_F(BackupConsistency, ATimeWhoseSamplesAreLostIsRefused) {
+  start_cluster();
+  start_backup();
+  get_store().get_faults().is_unresponsive = true;
+  run_for(3s);
+  const UnixTime time = cluster->get_world().get_wall_time();
+  const Version version = tenant->list_commit_versions().back();
+  run_for(1s);
+  cluster->find_role(RoleKind::backup).crash();
+  get_store().get_faults() = {};
+  run_for(5s);
+  const RestorableWindow window = wait_for_current_window();
+  ASSERT_LT(window.earliest_time, time);
+
+  const Status status = restore_copy({.time = time});
+  ASSERT_EQ(describe(status), "not_restorable");
+  EXPECT_NE(status.get_error().message.find("--version"), std::string::npos);
+  EXPECT_EQ(check_restore(version), "ok");
+  EXPECT_EQ(describe(restore_copy({.time = window.latest_time - 500ms})), "ok");
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
