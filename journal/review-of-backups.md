@@ -5,11 +5,11 @@ The tester is a model that wrote none of the code. It found one wrong answer, in
 ## Method
 
 21 real nodes with TLS in three availability zones shared 4 cores, with an encrypted backup to SeaweedFS on loopback. Beside 1,000 transactions/s of `tenant-mix`, three
-Python clients with tenant credentials recorded each transaction, its times and its versionstamp. They used sets, range clears, versionstamps and nine atomic operations.
+Python clients with tenant credentials recorded each transaction, its times and its versionstamp. They used sets, range clears, versionstamps and ten atomic operations.
 A separate model replayed that record. The scripts are not kept.
 
 Each run had 15 faults in about 200 s: kills and pauses of single roles, four of an availability zone and a further node, a paused and a killed store, and a kill of
-all nodes. A drain followed. Clones, exports, imports, restores and locks ran throughout. The first run used a build of about 73332502, and the second a8960fe5.
+all nodes. A drain followed. Clones, exports, imports, restores and locks ran throughout. The first run used a build of about 73332502, and the second 7024fb11 with the fix below.
 
 | Promise | First run | Second run |
 |---|---|---|
