@@ -40,6 +40,8 @@ struct TeamLoad {
   bool is_short_of_space = false;  // It is full, must restrict a tenant, or is within its margin.
   bool can_receive = false;
   bool has_suspect = false;
+  // Such a team gives up no shard for its size: the move would slow the rebuild, or restart an
+  // evacuation that the rebuild has just cancelled.
   bool is_rebuilding = false;
 };
 
@@ -298,6 +300,7 @@ class MovePlanner {
     const double max_moving_bytes =
         layout_.shard_limit.weight * (quantity == &Load::traffic ? 0.5 : 2.5);
     for (TeamLoad* source : sources) {
+      if (quantity == &Load::weight && source->is_rebuilding) continue;
       while (source->load.*quantity > layout_.team_mean.*quantity && can_send(*source)) {
         TeamLoad* destination = find_lightest_destination(*source, quantity, 0);
         if (destination == nullptr ||
@@ -348,7 +351,6 @@ class MovePlanner {
       if (!is_tiny || shard.is_moving() || neighbor.is_moving()) continue;
       const TeamLoad& source = teams_.at(shard.placement.owner);
       TeamLoad& destination = teams_.at(neighbor.placement.owner);
-      // The move would restart an evacuation that the rebuild has just cancelled.
       if (source.is_rebuilding) continue;
       if (can_send(source) && can_move(source, destination, shard.stored_bytes)) {
         CIRRUS_PROBE("a tiny shard moves to its neighbor's team");

@@ -488,7 +488,7 @@ TEST_F(SpareKnownIssue, FrozenDiskIsNotReportedUntilTheSpareJoinsATeam) {
   start_cluster({1, 1, 1});
   Process& node = add_frozen_spare();
   run_for(120s);
-  EXPECT_NONFATAL_FAILURE(expect_problem(node, ""), "status.problems");
+  EXPECT_NONFATAL_FAILURE(expect_problem(node, ""), "has_problem");
 }
 
 TEST_F(StalledMember, EvacuationEndsIfTheDistributorCannotReachADestination) {
