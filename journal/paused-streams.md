@@ -76,3 +76,27 @@ Each change alone, with 30 storage nodes at 2,500/s on four cores of a busy mach
 multiplies the wake-ups by (1 + e^-x) / (x + e^-x), which is below 1 only if x > 1. It now applies only then.
 
 **Usage reports on shared ticks** would save five wake-ups a second, and were part of the measurements above. `OpenLoop.RecoversFromALatencySpike` then had a latency of 223 ms, above its limit of 200, so they were removed.
+
+**Read version batches** are 6 µs apart for each active connection. Clients that send without a pause already cause a longer interval by their rate, so only light clients wait longer. With one proxy
+and 100 clients at 2,500/s, batches fell from 1,986 to 1,571 a second (one run each). The local fleet gains nothing from it, because its six proxies keep that interval anyway.
+
+In the same two runs, the client's memory of its writes and the other later changes lowered the misses from 31 to 11 a second, and the requests from 39 to 22.
+
+## What remains
+
+The goal of 5 cores is missed by 6.5. By the counts above:
+
+| Cores | Work each second | Next step |
+|---|---|---|
+| Logs, 3.5 | 14,000 records, 9,400 syncs, 12,600 confirmations, 8,800 batches | The fan-out no longer needs five groups. One would have a fifth of the records and syncs. |
+| Stateless roles, 3.2 | 4,200 read version batches of six proxies; commit batches for 15 logs | Let the proxy counts follow the load. |
+| Storage, 5.0 | 29,000 reads, 8,800 batches and 23,000 other wake-ups, at 80 µs each | At that price the reads alone take 2.3 cores. The others are ticks, usage reports, metadata heartbeats, and checks and pings of idle connections. |
+
+It is not known why 5% of the first reads miss there, against 1% with 30 nodes. Recovery time was checked only in the simulator: the longest outage of 1,000 seeds was 2.4 s.
+
+## Failures during the work
+
+- Seeds 5135 and 5967 failed the checks of `recover` on a build based on 6a1b824e: a loss listed tenants that a former member held, and rows were lost just after shard moves. Neither was diagnosed.
+  Both resemble bugs that 73332502 and 3fe5568c fixed. On top of those commits, seeds 5001 to 6000 pass, but they are then other runs.
+- A random draw for each subscription id shifted all later draws, and two tests failed. They pass with consecutive ids, so they depend on their draws. `JoinerThatFailsEachVerificationIsReplaced` needed 126 s of its 120.
+  In `RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment/0` the recovery kept waiting for the sources of the accepted plan after all nodes had returned, which is not diagnosed.
