@@ -39,6 +39,16 @@ on a loaded machine, so it gives counts only. All columns but the last are from 
 Without the collection, the deep eviction still ran after about a minute in another run. With 9.4 MB commits beside the mix, the peak was 220 MiB
 before, and 219 and 225 MiB on two members with the hysteresis.
 
+The disk mix on an idle 32-core machine, in three alternating runs of 15 s after 18 s of warm-up:
+
+| Commit | Commits/s per server core | Bytes read from the device for each commit | Stateless µs for each commit |
+|---|---|---|---|
+| ecd5c7a3, before | 6,609, 6,965, 6,871 | 15,917, 15,514, 15,592 | 20.7, 19.1, 19.8 |
+| 1c939381, with both | 8,334, 6,477, 7,547 | 14,128, 15,046, 14,016 | 15.6, 20.4, 17.4 |
+
+The median reads 9% fewer bytes. The median rate is 10% higher, but **that gain is not established:** the ranges overlap, and the cost of the unchanged
+stateless role moved as much. Nothing here was measured on the native engine.
+
 ## Failed tries
 
 | Try | Result |
