@@ -40,3 +40,12 @@ If the first copy of a new team is damaged only outside its rows (1 of 600 seeds
 - Quarantined copies and the rows of dropped ranges do not count as present.
 - Logs count only for a copy of their own stream. `recover` does not continue moved rows from the stream of their new team.
 - A rollback that no present disk reveals needs no `recover`, so its rows are exempt from the listing.
+
+## Seeds of an earlier tree
+
+Two ordinary seeds failed on a branch without 73332502 and 25d38dd0. Their traces were read, but they were not rerun with the fixes, which change the random draws.
+
+| Seed | Trace | Matches |
+|---|---|---|
+| 5135 | The first copy of a new team fails its verification, and the second `recover` lists its readable tenants. | The listing that 73332502 fixed |
+| 5967 | The only lost range left the copy's team at version 29496289, and began to return at 29616995. All four lost rows are later. | The false report that 25d38dd0 removed. The rows are lost, and listed, because logs continue only a copy of their own team. |
