@@ -5,21 +5,28 @@ Each file records one design decision: the problem, the options with their measu
 
 ## Recovery and coordination
 
+- [Availability zones](availability-zones.md)
 - [Coordinators and the election](coordinators.md)
 - [Failure detection](failure-detection.md)
+- [Fencing disks, nodes and clients](fencing.md)
 - [Identity of nodes and clusters](identity.md)
 - [Only an operator begins a history](incarnations.md)
 - [Recovering from old disks](lost-history.md)
 - [Placement under bad links and slow machines](placement.md)
-- [Recovery](recovery.md)
 - [One recovery plan](recovery-plan.md)
+- [Recovery](recovery.md)
+- [A resumed log loses no commit](resumed-logs.md)
+- [An isolated node asks for access to its data directory](revocation-lease.md)
+- [All nodes restart together for 0.4.0](upgrade-to-0.4.0.md)
 - [Views under partial network faults](view-distribution.md)
 
 ## Commit path
 
 - [One credit for each tenant](admission-credits.md)
+- [The processes that a commit waits for](commit-fan-out.md)
 - [The hops of a commit](commit-hops.md)
 - [Routing at the grant, and one stream per proxy](commit-pipeline.md)
+- [Commits above a storage quota](commits-above-a-storage-quota.md)
 - [The resolver's conflict set](conflict-set.md)
 - [Scheduling retries on hot keys](contention.md)
 - [Protecting quiet tenants](fair-shares.md)
@@ -28,10 +35,10 @@ Each file records one design decision: the problem, the options with their measu
 - [Outcome records name no tenant](outcome-records-and-tenants.md)
 - [Packets: proxy counts and streams](packets.md)
 - [Payloads to the logs in parallel with resolution](parallel-payloads.md)
+- [Paused streams](paused-streams.md)
 - [Prompt quotas, and the tenant that fills a disk](quotas.md)
 - [Bounding the work of a request](request-costs.md)
 - [Wake-ups of a lightly loaded node](wake-ups.md)
-- [Paused streams](paused-streams.md)
 - [The write tail, the idle cost and the highest rate](write-tail.md)
 
 ## Storage and distribution
@@ -41,17 +48,22 @@ Each file records one design decision: the problem, the options with their measu
 - [Tenant prefixes, metadata and trimming](data-placement.md)
 - [Teams, shards and balancing](distribution.md)
 - [The engine's deletions, verification and background work](engine-last-copy-and-background-work.md)
+- [Two storage engines in one cluster](engine-selection.md)
 - [Full disks at any write rate](full-disks.md)
 - [Large engines: stalls, repair, full disks and memory](large-engines.md)
+- [The native storage engine](native-engine.md)
 - [Overloaded disks and defective ones](overloaded-disks.md)
 - [Repair: spares, reboots and moves](repair.md)
+- [One state for a storage replica](replica-lifecycle.md)
 - [RocksDB's write path, compaction and reads](rocksdb-write-path.md)
+- [The row cache of a node whose data is on disk](row-cache.md)
 - [Pacing background work, and staying within memory](storage-pacing-and-memory.md)
 - [One write-back table is the version window and the cache](storage-row-table.md)
 - [Shard moves copy pages through the version window](storage-shard-moves.md)
 - [Bounding the work of a request on a storage node](storage-work-bounds.md)
 - [Leveled or tiered compaction, and separate value files](table-layouts.md)
 - [A reader of our own for RocksDB's tables](table-reader.md)
+- [Clones, exports and imports](tenant-copies.md)
 
 ## Clients and network
 
@@ -63,7 +75,10 @@ Each file records one design decision: the problem, the options with their measu
 - [An extensible encoding](extensible-encoding.md)
 - [First reads](first-reads.md)
 - [Growth with the size of a transaction](growth-with-size.md)
+- [Idle watches](idle-watches.md)
 - [Buffers for large frames](large-frames.md)
+- [CPU of a light client](light-client.md)
+- [A client library for any distribution](portable-client.md)
 - [Runtime and RPC](runtime-and-rpc.md)
 - [TLS and credentials](tls.md)
 
@@ -82,22 +97,17 @@ Each file records one design decision: the problem, the options with their measu
 - [Defaults, typed input and test timing](defaults-and-input.md)
 - [Audit against the dependencies](dependency-audit.md)
 - [Checking client histories of real processes](independent-histories.md)
+- [The simulator runs `recover` against an oracle](loss-oracle.md)
 - [Promises that were weaker than the brief, or disagreed](promise-corrections.md)
 - [Restored checks](restored-checks.md)
+- [An independent test of the fixes for 0.4.0](review-of-0.4.0.md)
+- [Review of backups and availability zones](review-of-backups.md)
 - [Simulator design](simulator.md)
 - [How the workloads check their answers](workload-checks.md)
 
-## Further decisions
-
-- [Commits above a storage quota](commits-above-a-storage-quota.md)
-- [A client library for any distribution](portable-client.md)
-- [One state for a storage replica](replica-lifecycle.md)
-- [A resumed log loses no commit](resumed-logs.md)
-- [An isolated node asks for access to its data directory](revocation-lease.md)
-- [All nodes restart together for 0.4.0](upgrade-to-0.4.0.md)
-
 ## Early bugs, by component
 
+- [Backup and restore](backup.md)
 - [Bugs in the client](bugs-client.md)
 - [Bugs in the commit and read version paths](bugs-commit.md)
 - [Bugs found in the controller](bugs-controller.md)
@@ -106,4 +116,3 @@ Each file records one design decision: the problem, the options with their measu
 - [Liveness bugs in retirement and repair](bugs-liveness-repair.md)
 - [Bugs in the log and the storage engines](bugs-log.md)
 - [Bugs found in the storage role](bugs-storage.md)
-- [Backup and restore](backup.md)
