@@ -19,7 +19,7 @@ recognized later: two are fixed (0a924543, 6d4491e3), and the third is the open 
 
 | Goal | State |
 |---|---|
-| Disk mix: 4 times FoundationDB | **Missed.** The [native engine](native-engine.md) serves 7,980-8,960 transactions/s per core, and RocksDB 5,970-7,120. It is not the default. |
+| Disk mix: 4 times FoundationDB | **Missed.** The [native engine](native-engine.md) serves 7,980-8,960 transactions/s per core, and RocksDB 5,970-7,120. It is not the default. With all changes and that engine, 213c523c served 9,411, 9,721 and 7,892, alternately with 6,902, 6,885 and 6,894 for cebbc8d4, on an idle 32-core machine. Hot keys did not change. |
 | Cold get 15 µs; cold scan 25 µs | 13-14 µs; **36-38 µs**, on a loaded machine |
 | At 200 times the memory: 1.2 and 2.5 reads, write amplification 10 | 1.01, 2.1 and 9-10 in the simulated scale model. No real node of 40 GB has run. |
 | No operation 10% slower than with RocksDB | **Missed** for values of 100 kB and for the head of a short queue |

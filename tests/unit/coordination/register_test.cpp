@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "roles/coordinator/register_replica.h"
-#include "runtime/combinators.h"
 #include "unit/coordination/coordinator_world.h"
 
 namespace cirrus::simulator {
@@ -323,24 +322,21 @@ TEST_F(Register, ForcedChangeContinuesFromTheSurvivor) {
   EXPECT_EQ(*test_.read_entries(reader_), (Entries{1, 2}));
 }
 
+Task<> restart_after(Process& node, Duration delay) {
+  co_await sleep_for(delay);
+  node.restart();
+}
+
 TEST_F(Register, ForcedChangeWaitsForANodeThatStarts) {
   ASSERT_TRUE(test_.append(writer_, 1).is_ok());
   test_.world.run_for(50ms);
   for (const size_t index : {0, 1, 4}) test_.get_node(index).crash();
+  reader_.process.spawn(restart_after(test_.get_node(4), 3s));
 
-  const auto start_node_and_force_change = [&]() -> Task<Status> {
-    Task<Status> change = force_coordinators(reader_.transport, test_.cluster_file.coordinators,
-                                             test_.get_addresses({2, 3, 4}));
-    const auto start_node = [&]() -> Task<> {
-      co_await sleep_for(3s);
-      test_.get_node(4).restart();
-      co_await sleep_forever();
-    };
-    std::optional<Status> status;
-    co_await race(store_result(std::move(change), status), start_node());
-    co_return *status;
-  };
-  ASSERT_TRUE(test_.world.run(reader_.process, start_node_and_force_change()).is_ok());
+  const Status status = test_.world.run(
+      reader_.process, force_coordinators(reader_.transport, test_.cluster_file.coordinators,
+                                          test_.get_addresses({2, 3, 4})));
+  ASSERT_TRUE(status.is_ok());
   EXPECT_EQ(*test_.read_entries(reader_), (Entries{1}));
 }
 
