@@ -5,6 +5,7 @@ Debian has neither that server nor a conda client, so this uses the conda projec
 """
 
 import asyncio
+import os
 import sys
 from pathlib import Path
 
@@ -18,3 +19,5 @@ async def install_seaweedfs(prefix: Path) -> None:
 
 if __name__ == "__main__":
     asyncio.run(install_seaweedfs(Path(sys.argv[1]).resolve()))
+    # rattler's worker threads can crash an interpreter that finalizes. A failure has raised above.
+    os._exit(0)
