@@ -108,6 +108,7 @@ build/tools/promtool:
 	scripts/extract-promtool.sh $@
 
 build/tools/seaweedfs/bin/weed: | $(VENV)
+	rm -rf build/tools/seaweedfs
 	$(VENV)/bin/python scripts/install_seaweedfs.py build/tools/seaweedfs
 
 clean:
