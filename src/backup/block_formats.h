@@ -48,11 +48,12 @@ struct CatalogTenant {
   Bytes name;
   TenantQuota quota;
   bool is_read_only = false;
-  CIRRUS_FIELDS((1, id), (2, name), (3, quota), (4, is_read_only));
+  std::vector<FeedInfo> feeds;
+  CIRRUS_FIELDS((1, id), (2, name), (3, quota), (4, is_read_only), (30, feeds));
 };
 
 inline CatalogTenant convert_tenant(const TenantInfo& tenant) {
-  return {tenant.id, tenant.name, tenant.quota, tenant.is_read_only()};
+  return {tenant.id, tenant.name, tenant.quota, tenant.is_read_only(), tenant.feeds};
 }
 
 // All tenants at `version`, staging tenants included.

@@ -90,6 +90,11 @@ CIRRUS_ERROR(not_restorable, 10402, permanent, "The moment is outside every rest
 CIRRUS_ERROR(wrong_key, 10403, permanent, "The key does not decrypt the backup")
 CIRRUS_ERROR(source_modified, 10404, permanent, "The source of an import has been written")
 
+// Change feeds.
+CIRRUS_ERROR(feed_not_found, 10500, permanent, "The tenant has no change feed with this name")
+CIRRUS_ERROR(feed_already_exists, 10501, permanent, "The tenant has a change feed with this name")
+CIRRUS_ERROR(feed_position_trimmed, 10502, permanent, "The change feed lacks this position")
+
 // The C ABI.
 CIRRUS_ERROR(future_released, 1102, permanent, "The future's memory has been released")
 CIRRUS_ERROR(no_cluster_file_found, 1515, permanent, "No cluster file was found")

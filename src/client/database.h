@@ -95,6 +95,11 @@ class Database {
   Task<Result<TenantQuota>> update_quota(std::optional<Bytes> name,
                                          std::function<void(TenantQuota&)> edit);
 
+  // Each applies at most once, as a change of tenants does, and returns its commit version. A feed
+  // records every commit after that version. list_tenants() returns each tenant's feeds.
+  Task<Result<Version>> create_feed(Bytes tenant_name, FeedInfo feed);
+  Task<Result<Version>> delete_feed(Bytes tenant_name, std::string feed_name);
+
   // Omits a tenant that does not exist, or that has a shard of which no replica answers.
   Task<Result<std::vector<TenantSize>>> measure_tenants(std::vector<TenantId> tenants);
 

@@ -6,6 +6,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "client/change.h"
 #include "client/database.h"
 #include "client/key_selector.h"
 #include "client/read_options.h"
@@ -76,6 +77,18 @@ class Transaction {
   Task<Result<RangeResult>> get_range(KeyRange range, RangeOptions options = {});
   Task<Result<RangeResult>> get_range(KeySelector begin, KeySelector end,
                                       RangeOptions options = {});
+
+  // Reads the changes with `positions` through the read version, without the transaction's own. An
+  // empty begin means the oldest change. Otherwise the read fails with feed_position_trimmed if the
+  // feed may lack a change from there on. Unless a limit ends a forward read, a serializable one
+  // conflicts as a read of the feed's prefix does.
+  Task<Result<ChangePage>> read_changes(std::string feed, KeyRange positions,
+                                        RangeOptions options = {});
+  // Returns the position of the last change, or else one that precedes every future change.
+  Task<Result<Bytes>> get_feed_head(std::string feed,
+                                    Isolation isolation = Isolation::serializable);
+  // Watches that position, and adds no read conflict. The deletion of the feed is a change too.
+  Watch watch_feed_head(std::string feed);
 
   // Both describe recently committed data, whatever the read version.
   Task<Result<uint64_t>> estimate_range_size(KeyRange range);

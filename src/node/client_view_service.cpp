@@ -24,7 +24,8 @@ ClientView make_client_view(const ClusterView& view) {
                          .commit_proxies = get_endpoints(view.transaction_roles.commit_proxies),
                          .instance_id = view.state.instance_id,
                          .lineage = view.state.history.lineage,
-                         .former_coordinators = view.state.former_coordinators};
+                         .former_coordinators = view.state.former_coordinators,
+                         .forced_version = view.state.history.forced_timeline.start_version};
   if (view.distributor) client_view.distributor = view.distributor->get_endpoint();
   const History& history = view.state.history;
   const auto add_jump = [&](const Timeline& timeline) {

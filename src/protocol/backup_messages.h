@@ -72,7 +72,8 @@ struct RestoredTenant {
   TenantQuota quota;
   TenantId id = 0;  // Of its staging tenant.
   bool is_read_only = false;
-  CIRRUS_FIELDS((1, name), (2, quota), (3, id), (4, is_read_only));
+  std::vector<FeedInfo> feeds;  // They start again at the publication.
+  CIRRUS_FIELDS((1, name), (2, quota), (3, id), (4, is_read_only), (30, feeds));
 };
 
 struct BeginRestoreReply {

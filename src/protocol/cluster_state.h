@@ -217,11 +217,19 @@ struct ClusterState {
   std::vector<Address> conflicting_coordinators;
   // Oldest first. A client compares them with its cluster file.
   std::vector<Address> former_coordinators;
+  // The sum of all jumps since disk format 3.
+  Version skipped_version_count = 0;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
                        (13, unused_data_holders), (37, drained_node_locations),
                        (17, team_suspension), (61, recovery_plan), (31, accepted_loss_version),
-                       (53, conflicting_coordinators), (71, former_coordinators));
+                       (53, conflicting_coordinators), (71, former_coordinators),
+                       (30, skipped_version_count));
+
+  // A clock that runs while the cluster commits. Requires: `version` is of the last generation.
+  int64_t get_service_seconds(Version version) const {
+    return std::max<Version>(version - skipped_version_count, 0) / kVersionsPerSecond;
+  }
 
   // Returns null unless a plan is accepted, and not known to be applied.
   const StoredRecoveryPlan* find_accepted_plan() const {

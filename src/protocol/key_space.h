@@ -21,6 +21,9 @@ inline constexpr size_t kTenantPrefixBytes = sizeof(TenantId);
 // Applications use the relative keys below this one. The client library reserves the others.
 inline constexpr BytesView kUserKeyEnd = "\xff";
 
+// Only servers write the relative keys from this one on, and the resolvers do not see those writes.
+inline constexpr BytesView kServerKeyBegin = "\xff\xfe";
+
 // Servers accept relative keys below this one.
 inline constexpr BytesView kRelativeKeyEnd = "\xff\xff";
 

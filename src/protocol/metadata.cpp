@@ -6,6 +6,11 @@
 
 namespace cirrus {
 
+const FeedInfo* TenantInfo::find_feed(std::string_view feed_name) const {
+  const auto feed = std::ranges::find(feeds, feed_name, &FeedInfo::name);
+  return feed == feeds.end() ? nullptr : &*feed;
+}
+
 const TeamMember* Team::find_member(NodeId node) const {
   const auto member = std::ranges::find(members, node, [](const auto& m) { return m.node.id; });
   return member == members.end() ? nullptr : &*member;
@@ -22,7 +27,10 @@ class Metadata::Update {
       : metadata_(metadata), commit_version_(commit_version), controls_(controls) {}
 
   void operator()(const PutTenant& change) {
-    const TenantInfo& tenant = change.tenant;
+    TenantInfo tenant = change.tenant;
+    for (FeedInfo& feed : tenant.feeds) {
+      if (feed.start_version == 0) feed.start_version = commit_version_;
+    }
     const TenantInfo* previous = metadata_.find_tenant(tenant.id);
     if (previous != nullptr && previous->name != tenant.name) {
       erase_tenant(*previous);
@@ -86,6 +94,7 @@ class Metadata::Update {
 
   void operator()(const Salvage& change) {
     metadata_.salvage_version_ = commit_version_;
+    restart_feeds();
     if (!change.abandoned_teams.empty()) metadata_.replacement_version_ = commit_version_;
     for (const AssignShard& assigned : change.shards) {
       metadata_.shards_.assign(assigned.range, assigned.shard);
@@ -138,7 +147,17 @@ class Metadata::Update {
     metadata_.tenant_map_history_.record_change(commit_version_, tenant.name, id);
     metadata_.tenant_names_.erase(tenant.name);
     metadata_.restricted_tenants_.erase(tenant.name);
+    metadata_.tenants_with_feeds_.erase(tenant.name);
     metadata_.tenants_.erase(id);
+  }
+
+  // A salvage may keep a feed's rows and the keys of its prefix at different versions.
+  void restart_feeds() {
+    for (const auto& [name, id] : metadata_.tenants_with_feeds_) {
+      TenantInfo tenant = *metadata_.find_tenant(id);
+      for (FeedInfo& feed : tenant.feeds) feed.start_version = commit_version_;
+      metadata_.tenants_.insert_or_assign(id, tenant);
+    }
   }
 
   void add_range_controls(const KeyRange& range, const Shard& old_shard, const Shard& new_shard) {
@@ -190,6 +209,11 @@ bool Metadata::put_tenant(const TenantInfo& tenant) {
     restricted_tenants_.insert_or_assign(tenant.name, tenant.id);
   } else {
     restricted_tenants_.erase(tenant.name);
+  }
+  if (tenant.feeds.empty()) {
+    tenants_with_feeds_.erase(tenant.name);
+  } else {
+    tenants_with_feeds_.insert_or_assign(tenant.name, tenant.id);
   }
   if (!tenants_.insert_or_assign(tenant.id, tenant)) return false;
   const bool is_name_new = tenant_names_.insert_or_assign(tenant.name, tenant.id);

@@ -29,6 +29,17 @@ struct TenantQuota {
   friend bool operator==(const TenantQuota&, const TenantQuota&) = default;
 };
 
+// A change feed. protocol/feed_rows.h describes its rows.
+struct FeedInfo {
+  std::string name;
+  Bytes prefix;
+  Duration retention{};
+  // The feed records every commit after this version: that of its creation, or of the last salvage.
+  // Metadata::apply() replaces 0 with the commit version.
+  Version start_version = 0;
+  CIRRUS_STORED_FIELDS((1, name), (2, prefix), (3, retention), (4, start_version));
+};
+
 struct TenantInfo {
   TenantId id = 0;
   Bytes name;
@@ -41,8 +52,12 @@ struct TenantInfo {
   TenantQuota quota;
   // How often an administrator has locked or unlocked the tenant.
   uint64_t lock_change_count = 0;
+  std::vector<FeedInfo> feeds;  // In name order.
   CIRRUS_STORED_FIELDS((1, id), (2, name), (3, creation_request_id), (4, is_locked),
-                       (5, is_over_storage_quota), (6, quota), (20, lock_change_count));
+                       (5, is_over_storage_quota), (6, quota), (20, lock_change_count),
+                       (30, feeds));
+
+  const FeedInfo* find_feed(std::string_view feed_name) const;
 
   // Commit proxies then refuse its commits with tenant_read_only.
   bool is_read_only() const { return lock_change_count % 2 == 1; }
@@ -255,6 +270,7 @@ class Metadata {
   size_t count_visible_tenants() const;
   // Those that are locked or over their storage quota.
   const PagedMap<TenantId>& get_restricted_tenants() const { return restricted_tenants_; }
+  const PagedMap<TenantId>& get_tenants_with_feeds() const { return tenants_with_feeds_; }
   const TenantQuota& get_default_quota() const { return default_quota_; }
   const TenantMapHistory& get_tenant_map_history() const { return tenant_map_history_; }
   const RequestOutcomes& get_request_outcomes() const { return *request_outcomes_; }
@@ -314,6 +330,7 @@ class Metadata {
   PagedHashMap<TenantInfo> tenants_;
   PagedMap<TenantId> tenant_names_;
   PagedMap<TenantId> restricted_tenants_;
+  PagedMap<TenantId> tenants_with_feeds_;
   TenantMapHistory tenant_map_history_{0};
   CopyOnWrite<RequestOutcomes> request_outcomes_;
   std::map<TeamId, Team> teams_;

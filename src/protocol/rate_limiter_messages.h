@@ -49,10 +49,30 @@ struct TenantAllowance {
   bool is_limited() const { return operations_per_second != 0 || bytes_per_second != 0; }
 };
 
+// The totals of one tenant's reads or commits.
+struct OperationSample {
+  TenantId tenant = 0;
+  uint64_t served_count = 0;  // Includes the conflicts.
+  uint64_t served_bytes = 0;
+  uint64_t conflict_count = 0;
+  uint64_t throttled_count = 0;
+  uint64_t shed_count = 0;
+  // The served operations by their time in the role; cluster/quotas/latency_buckets.h has the
+  // bounds.
+  std::vector<uint64_t> latency_counts;
+  Duration total_latency{};
+  // The part of it in which a commit was queued, or a read waited for its version.
+  Duration total_wait{};
+  CIRRUS_FIELDS((1, tenant), (2, served_count), (3, served_bytes), (4, conflict_count),
+                (5, throttled_count), (6, shed_count), (7, latency_counts), (8, total_latency),
+                (9, total_wait));
+};
+
 struct ReportUsageReply {
   std::vector<TenantAllowance> allowances;
-  std::vector<TeamId> lagging_teams;  // Sorted. Only for a commit proxy.
-  CIRRUS_FIELDS((1, allowances), (3, lagging_teams));
+  std::vector<TeamId> lagging_teams;      // Sorted. Only for a commit proxy.
+  std::vector<TenantId> sampled_tenants;  // The next report must have their samples.
+  CIRRUS_FIELDS((1, allowances), (3, lagging_teams), (30, sampled_tenants));
 };
 
 // From a storage node or a commit proxy, a few times a second while it has traffic.
@@ -65,7 +85,9 @@ struct ReportUsageRequest {
   std::vector<TenantUsage> tenants;  // The heaviest, and all that have a quota.
   Duration duration{};               // Of the interval that the rates describe.
   double total_work_per_second = 0;  // Served, for all tenants.
-  CIRRUS_FIELDS((1, node), (2, kind), (3, tenants), (4, duration), (5, total_work_per_second));
+  std::vector<OperationSample> samples;
+  CIRRUS_FIELDS((1, node), (2, kind), (3, tenants), (4, duration), (5, total_work_per_second),
+                (30, samples));
 };
 
 struct HotRange {

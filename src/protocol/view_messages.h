@@ -23,9 +23,10 @@ struct ClientView {
   std::vector<VersionJump> skipped_versions;
   Lineage lineage;
   std::vector<Address> former_coordinators;
+  Version forced_version = 0;  // The start version of the last forced recovery.
   CIRRUS_FIELDS((1, id), (2, generation), (3, limits), (4, coordinators), (5, read_version_proxies),
                 (6, commit_proxies), (7, distributor), (8, instance_id), (12, skipped_versions),
-                (13, lineage), (71, former_coordinators));
+                (13, lineage), (30, forced_version), (71, former_coordinators));
 };
 
 // Streams the node's view once the node is in contact with a controller, and then each change.

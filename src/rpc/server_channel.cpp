@@ -64,11 +64,19 @@ void ServerChannel::unregister_stream(uint32_t call_id, const StreamWindow& wind
 
 Task<> ServerChannel::run(std::unique_ptr<Connection> socket, Authenticator& authenticator) {
   PeerConnection peer{std::move(socket)};
-  connection_id_ = limiter_.begin_handshake(*this, peer.socket->get_peer_address().host);
+  peer_address_ = peer.socket->get_peer_address();
+  connection_id_ = limiter_.begin_handshake(*this, peer_address_.host);
   co_await race(serve_peer(peer, authenticator), close_when_evicted(peer));
   limiter_.remove_connection(connection_id_, principal_);
   discard_buffers();
   if (is_client_) report_orphaned_requests();
+}
+
+std::string ServerChannel::describe_peer() const {
+  if (peer_address_.host.empty()) return "this process";
+  if (!credential_id_.has_value()) return peer_address_.to_string() + " without a credential";
+  return fmt::format("{} with {} credential {:016x}", peer_address_.to_string(),
+                     get_scope_name(principal_), *credential_id_);
 }
 
 // Streams end with their connection, but a role may hold a request much longer.

@@ -63,6 +63,9 @@ class ServerChannel final : public Channel {
 
   const Principal& get_principal() const { return principal_; }
 
+  // The peer's address, and the id and the scope of its credential.
+  std::string describe_peer() const;
+
   // Unique among the accepted connections of the transport, and 0 for calls within the process.
   uint64_t get_connection_id() const { return connection_id_; }
 
@@ -126,6 +129,7 @@ class ServerChannel final : public Channel {
   const ServiceTable& services_;
   ConnectionLimiter& limiter_;
   uint64_t connection_id_ = 0;
+  Address peer_address_;  // Empty for calls within the process.
   Principal principal_;
   std::optional<CredentialId> credential_id_;
   Instant admission_time_;

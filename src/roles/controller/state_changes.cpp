@@ -212,6 +212,7 @@ void append_generation(ClusterState& state, Generation generation, RecoveryKind 
     maintenance_end += std::min(generation.start_version - generation.recovery_version,
                                 std::numeric_limits<Version>::max() - maintenance_end);
   }
+  state.skipped_version_count += generation.start_version - generation.recovery_version;
   std::vector<VersionJump>& jumps = state.recent_jumps;
   if (!jumps.empty() && jumps.back().to_version == generation.recovery_version) {
     jumps.back().to_version = generation.start_version;

@@ -16,6 +16,7 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
+#include "protocol/feed_messages.h"
 #include "protocol/fork_messages.h"
 #include "protocol/identity_messages.h"
 #include "protocol/link_messages.h"
@@ -33,6 +34,7 @@
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/tenant_messages.h"
+#include "protocol/tenant_sample_messages.h"
 #include "protocol/view_messages.h"
 #include "roles/backup/task_messages.h"
 #include "roles/log/log_directory.h"
@@ -162,6 +164,7 @@ Samples make_samples() {
       RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
       PlanProgressRequest, ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
+  add_messages<ChangeFeedRequest, TrimFeedsMessage, SampleTenantRequest>(samples);
   add_messages<BackupProgressRequest, BackupStatusRequest, RelayConfigurationRequest,
                BeginRestoreRequest, RenewRestoreRequest, PublishRestoreRequest, AbortRestoreRequest,
                ChangeTenantLockRequest, PurgeTenantsRequest, backup::CopyMutationsRequest,
