@@ -74,11 +74,15 @@ struct StorageProgress {
   Duration rebuild_stall{};
   Duration fetch_stall{};
   bool may_hold_lost_commits = false;  // In the stranded or damaged copy.
+  // Set until the copy is converted to the native engine: the bytes of rows that remain in RocksDB.
+  std::optional<uint64_t> unconverted_bytes;
+  bool is_converting = false;  // False while the conversion waits, for example for a teammate.
   CIRRUS_FIELDS((1, team), (2, joined_version), (3, has_complete_copy), (4, applied_version),
                 (5, committed_version), (6, durable_version), (7, retained_version),
                 (8, stored_bytes), (9, queued_bytes), (10, unpersisted_bytes),
                 (11, compaction_bytes), (12, is_stranded), (13, is_damaged), (14, timeline),
-                (20, rebuild_stall), (21, fetch_stall), (22, may_hold_lost_commits));
+                (20, rebuild_stall), (21, fetch_stall), (22, may_hold_lost_commits),
+                (30, unconverted_bytes), (31, is_converting));
 };
 
 // The recent median durations of operations that are the same on every node; zero if not measured.

@@ -159,10 +159,11 @@ Samples make_samples() {
       GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
       ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
       FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
-      FetchPageRequest, storage::CopyCheckpointRequest, storage::SuspectDamageMessage,
-      rpc::ReserveMemoryRequest, RelayRequest, ListRevocationsRequest, ExchangeRevocationsRequest,
-      RelayedHeartbeatRequest, LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest,
-      PlanProgressRequest, ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
+      FetchPageRequest, storage::CopyCheckpointRequest, storage::DescribeConversionRequest,
+      storage::SuspectDamageMessage, rpc::ReserveMemoryRequest, RelayRequest,
+      ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest, LinkProbeRequest,
+      FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
+      ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   add_messages<ChangeFeedRequest, TrimFeedsMessage, SampleTenantRequest>(samples);
   add_messages<BackupProgressRequest, BackupStatusRequest, RelayConfigurationRequest,

@@ -48,6 +48,20 @@ struct ReadableRangesRequest {
   CIRRUS_FIELDS((1, team));
 };
 
+struct DescribeConversionReply {
+  bool is_pending = false;  // The node has yet to convert its copy, or to finish that.
+  CIRRUS_FIELDS((1, is_pending));
+};
+
+// Fails unless the node has a complete copy of `team` that keeps up with the team's stream.
+struct DescribeConversionRequest {
+  static constexpr rpc::MessageSpec kSpec{"storage.describe_conversion"};
+  using Reply = DescribeConversionReply;
+
+  TeamId team = kNoTeam;
+  CIRRUS_FIELDS((1, team));
+};
+
 // One-way: a copy of the node's checkpoint was damaged, so the node verifies its own engine.
 struct SuspectDamageMessage {
   static constexpr rpc::MessageSpec kSpec{"storage.suspect_damage"};
