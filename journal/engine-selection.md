@@ -52,11 +52,7 @@ Disk jobs are atomic in the simulator, so seeds never run a batch during a compa
 an overloaded engine compacts inside `write()`. The real engine raises its rate with the backlog, and does not pace such a compaction. The charge now
 follows the rate that the engine requests, and the 3 s limit is unchanged. Whether a real disk keeps up is not tested by this.
 
-**Open: a lossy recovery drops readable rows of a damaged native copy.** The key lists of upper runs let the engine read a row that lies between two rows of a
-damaged block. `ReadableRowScan` finds the end of an unreadable range by probing at doubling distances, so it skips such rows, and the loss oracle reports them.
-The listed loss includes them, and the quarantined copy keeps them. Ordinary seeds still run this scenario on RocksDB only; `--engine native` reproduces it.
-The likely fix: a failed scan reports the extent of the unreadable entry, and `ReadableRowScan` merges neighbouring ranges only when it nears its limit of 1,000.
-It must precede a change of the default.
+Those failures were [one bug](bugs/bug-recovery-skips-readable-native-rows.md), which is fixed.
 
 ## Conversion of existing nodes (designed, not built)
 

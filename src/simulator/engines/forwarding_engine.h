@@ -16,6 +16,9 @@ class ForwardingEngine : public Engine {
                              RowVisitor visit) override {
     return engine_->scan_part(range, is_reverse, mode, visit);
   }
+  std::optional<KeyRange> scan_to_unreadable_range(KeyRangeView range, RowVisitor visit) override {
+    return engine_->scan_to_unreadable_range(range, visit);
+  }
   Status write(MutationSpan batch) override { return engine_->write(batch); }
   RangeLoader& get_range_loader(size_t index) override { return engine_->get_range_loader(index); }
   Status create_checkpoint(const std::string& directory) override {

@@ -34,7 +34,10 @@ ClusterOptions draw_options(const RunRequest& request, DiskLoss loss, MessageTap
   options.configuration.replica_count = kZoneCount;
   options.configuration.spare_storage_count = 0;
   if (loss == DiskLoss::team_with_damaged_copy) {
-    options.engine = EngineKind::rocksdb;  // A damaged model engine has no readable rows.
+    // A damaged model engine has no readable rows.
+    static constexpr std::array kEngines{EngineKind::native, EngineKind::native,
+                                         EngineKind::rocksdb, EngineKind::mixed};
+    options.engine = random.draw_element(kEngines);
     options.roles.storage->scrub_interval = 5s;
     options.roles.storage->persist_interval =
         std::min<Duration>(options.roles.storage->persist_interval, 3s);

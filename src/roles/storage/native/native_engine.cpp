@@ -50,6 +50,10 @@ class NativeEngine final : public Engine {
                      visit);
   }
 
+  std::optional<KeyRange> scan_to_unreadable_range(KeyRangeView range, RowVisitor visit) override {
+    return scan_runs_to_unreadable_range(store_.get_current()->get_runs(), range, visit);
+  }
+
   Status write(MutationSpan batch) override {
     CIRRUS_RETURN_IF_ERROR(check_batch(batch));
     const std::scoped_lock lock(write_mutex_);

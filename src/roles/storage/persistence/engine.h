@@ -62,6 +62,12 @@ class Engine {
   // Repeats scan_part() until nothing remains, so a concurrent write may show in the later rows.
   Status scan(BytesView begin, BytesView end, bool is_reverse, ReadMode mode, RowVisitor visit);
 
+  // A blocking forward scan of a damaged engine. If a read fails, it returns the keys that are
+  // unknown as a result: a part of `range` that is not empty, and that only visited rows precede.
+  // The default searches for the end of that part with further scans, and may pass readable rows.
+  // Requires: no concurrent write.
+  virtual std::optional<KeyRange> scan_to_unreadable_range(KeyRangeView range, RowVisitor visit);
+
   // Applies `batch` atomically; it is durable on return. It waits for compaction, or runs it, only
   // if the disk cannot keep up with the batches.
   // Requires: `clear_range` mutations come first, sorted and disjoint; `set`, `clear` and `merge`

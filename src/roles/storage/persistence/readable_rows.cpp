@@ -6,60 +6,12 @@
 namespace cirrus::storage {
 namespace {
 
-// Bounds the shard map, which is stored as one value.
-constexpr size_t kMaxUnreadableRangeCount = 1000;
+// Each search for a readable tenant boundary may scan from every tenant.
+constexpr size_t kMaxBoundarySearchCount = 500;
 
 bool is_readable_from(Engine& engine, BytesView key) {
   const auto stop_scan = [](BytesView /*key*/, BytesView /*value*/) { return false; };
   return engine.scan(key, kAbsoluteKeyEnd, false, ReadMode::blocking, stop_scan).is_ok();
-}
-
-// Tries keys after `begin` at doubling distances.
-Bytes find_readable_key(Engine& engine, const Bytes& begin) {
-  for (Bytes prefix = get_key_after(begin); !prefix.empty(); prefix.pop_back()) {
-    const unsigned last_byte = static_cast<uint8_t>(prefix.back());
-    for (unsigned distance = 1; last_byte + distance <= UINT8_MAX; distance *= 2) {
-      prefix.back() = static_cast<char>(last_byte + distance);
-      if (prefix < kAbsoluteKeyEnd && is_readable_from(engine, prefix)) return prefix;
-    }
-  }
-  return Bytes(kAbsoluteKeyEnd);
-}
-
-// Tries keys before the end of `range` at doubling distances. Returns the key of a readable row.
-std::optional<Bytes> find_readable_row(Engine& engine, const KeyRange& range) {
-  std::optional<Bytes> found;
-  const auto record_key = [&](BytesView key, BytesView /*value*/) {
-    found = key;
-    return false;
-  };
-  for (Bytes prefix = range.end; !prefix.empty(); prefix.pop_back()) {
-    const unsigned last_byte = static_cast<uint8_t>(prefix.back());
-    for (unsigned distance = 1; distance <= last_byte; distance *= 2) {
-      prefix.back() = static_cast<char>(last_byte - distance);
-      if (prefix <= range.begin) return std::nullopt;
-      static_cast<void>(engine.scan(prefix, range.end, false, ReadMode::blocking, record_key));
-      if (found.has_value()) return found;
-    }
-  }
-  return std::nullopt;
-}
-
-// Returns the end of the unreadable range that starts at `begin`. It is greater than `begin`. A
-// reverse scan stops at the last damage before its start, so the search repeats from earlier rows.
-Bytes find_unreadable_range_end(Engine& engine, const Bytes& begin) {
-  Bytes end;
-  const auto lower_end = [&](BytesView key, BytesView /*value*/) {
-    end = key;
-    return true;
-  };
-  for (std::optional<Bytes> start = find_readable_key(engine, begin); start.has_value();
-       start = find_readable_row(engine, {begin, end})) {
-    end = *start;
-    static_cast<void>(
-        engine.scan(get_key_after(begin), *start, true, ReadMode::blocking, lower_end));
-  }
-  return end;
 }
 
 // A block of a new table spans many tenants, but the table's range filter lets a read skip it for
@@ -84,9 +36,14 @@ std::optional<Bytes> find_readable_tenant_boundary(Engine& engine, const KeyRang
 }  // namespace
 
 KeyRange extend_to_shard_boundaries(KeyRange range) {
-  if (range.begin.size() > kTenantPrefixBytes &&
-      is_outcome_bucket(get_tenant_of_key(range.begin))) {
-    range.begin.resize(kTenantPrefixBytes);
+  if (!range.begin.empty()) {
+    range.begin.resize(std::max(range.begin.size(), kTenantPrefixBytes));
+    const TenantId tenant = get_tenant_of_key(range.begin);
+    if (is_outcome_bucket(tenant)) {
+      range.begin.resize(kTenantPrefixBytes);
+    } else if (get_relative_key(range.begin) >= kRelativeKeyEnd) {
+      range.begin = make_absolute_key(tenant + 1, {});
+    }
   }
   range.end.resize(std::max(range.end.size(), kTenantPrefixBytes));
   const TenantId tenant = get_tenant_of_key(range.end);
@@ -95,6 +52,44 @@ KeyRange extend_to_shard_boundaries(KeyRange range) {
     range.end = make_absolute_key(tenant + 1, {});
   }
   return range;
+}
+
+void UnreadableRanges::add_range(KeyRange range) {
+  if (range.is_empty()) return;
+  if (!entries_.empty() && range.begin <= entries_.back().range.end) {
+    entries_.back().range.end = std::max(entries_.back().range.end, range.end);
+  } else {
+    entries_.push_back({std::move(range), readable_bytes_});
+  }
+  readable_bytes_ = 0;
+  if (entries_.size() == 2 * kMaxRangeCount) merge_to_limit();
+}
+
+void UnreadableRanges::merge_to_limit() {
+  if (entries_.size() <= kMaxRangeCount) return;
+  std::vector<std::pair<uint64_t, size_t>> gaps;
+  for (size_t index = 1; index < entries_.size(); ++index) {
+    gaps.emplace_back(entries_[index].preceding_readable_bytes, index);
+  }
+  std::ranges::sort(gaps);
+  const auto largest_merged_gap = gaps[entries_.size() - kMaxRangeCount - 1];
+  std::vector<Entry> merged;
+  for (size_t index = 0; Entry & entry : entries_) {
+    if (index > 0 && std::pair(entry.preceding_readable_bytes, index) <= largest_merged_gap) {
+      merged.back().range.end = std::move(entry.range.end);
+    } else {
+      merged.push_back(std::move(entry));
+    }
+    ++index;
+  }
+  entries_ = std::move(merged);
+}
+
+std::vector<KeyRange> UnreadableRanges::take_ranges() {
+  merge_to_limit();
+  std::vector<KeyRange> ranges;
+  for (Entry& entry : std::exchange(entries_, {})) ranges.push_back(std::move(entry.range));
+  return ranges;
 }
 
 ReadableRowScan::ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination,
@@ -114,41 +109,43 @@ Status ReadableRowScan::run_step(size_t max_bytes) {
     return byte_count < max_bytes;
   };
   const Bytes begin = position_;
-  if (!source_.engine->scan(begin, kAbsoluteKeyEnd, false, ReadMode::blocking, add_row).is_ok()) {
-    CIRRUS_RETURN_IF_ERROR(skip_unreadable_range());
+  const std::optional<KeyRange> unreadable =
+      source_.engine->scan_to_unreadable_range({begin, kAbsoluteKeyEnd}, add_row);
+  unreadable_ranges_.add_readable_bytes(byte_count);
+  if (unreadable.has_value()) {
+    skip_unreadable_range(*unreadable);
   } else if (byte_count < max_bytes) {
     position_ = kAbsoluteKeyEnd;
   }
   if (!batch.rows.empty()) CIRRUS_RETURN_IF_ERROR(write_batch(*destination_, batch));
-  return destination_ && is_finished() ? copy_private_keys() : Status();
+  return is_finished() ? finish_copy() : Status();
 }
 
-Status ReadableRowScan::skip_unreadable_range() {
-  if (++unreadable_range_count_ > kMaxUnreadableRangeCount) {
-    return make_error(ErrorCode::data_corrupt, "the copy has over {} unreadable ranges",
-                      kMaxUnreadableRangeCount);
-  }
-  KeyRange range{position_, find_unreadable_range_end(*source_.engine, position_)};
+void ReadableRowScan::skip_unreadable_range(KeyRange range) {
+  CIRRUS_ASSERT(position_ <= range.begin && !range.is_empty());
   if (should_align_ranges_) {
-    // The other half of the limit remains for whole damaged blocks.
-    if (unreadable_range_count_ < kMaxUnreadableRangeCount / 2) {
+    if (++boundary_search_count_ < kMaxBoundarySearchCount) {
       range.end = find_readable_tenant_boundary(*source_.engine, range, source_.tenants)
                       .value_or(range.end);
     }
     range = extend_to_shard_boundaries(std::move(range));
-    last_batch_.cleared_ranges.push_back({range.begin, range.end});
-  }
-  for (auto [part, state] : shards_.list_intersecting(range)) {
-    if (state.copy == CopyState::complete) state.copy = CopyState::incomplete;
-    state.dropped_version = 0;
-    shards_.assign(part, state);
   }
   position_ = range.end;
-  return {};
+  unreadable_ranges_.add_range(std::move(range));
 }
 
-Status ReadableRowScan::copy_private_keys() {
-  EngineBatch batch = std::move(last_batch_);
+Status ReadableRowScan::finish_copy() {
+  EngineBatch batch;
+  for (const KeyRange& range : unreadable_ranges_.take_ranges()) {
+    // An aligned or merged range contains copied rows.
+    batch.cleared_ranges.push_back({range.begin, range.end});
+    for (auto [part, state] : shards_.list_intersecting(range)) {
+      if (state.copy == CopyState::complete) state.copy = CopyState::incomplete;
+      state.dropped_version = 0;
+      shards_.assign(part, state);
+    }
+  }
+  if (!destination_) return {};
   add_shard_map(batch, shards_);
   add_version_marker(batch, source_.marker);
   for (const TenantId tenant : source_.tenants) add_tenant_change(batch, tenant, false);

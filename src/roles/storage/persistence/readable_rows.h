@@ -4,8 +4,35 @@
 
 namespace cirrus::storage {
 
-// Returns a range that contains `range`, and whose bounds are valid shard boundaries.
+// Returns a range that contains all possible rows of `range`, and whose bounds are valid shard
+// boundaries.
 KeyRange extend_to_shard_boundaries(KeyRange range);
+
+// Collects the unreadable ranges of a scan in key order. Invariant: the result contains each added
+// range. Beyond its limit, it also contains the gaps with the fewest readable bytes.
+class UnreadableRanges {
+ public:
+  // Bounds the shard map, which is stored as one value.
+  static constexpr size_t kMaxRangeCount = 1000;
+
+  // Counts rows that lie after the last range.
+  void add_readable_bytes(uint64_t byte_count) { readable_bytes_ += byte_count; }
+  void add_range(KeyRange range);
+
+  // The result is sorted and disjoint.
+  std::vector<KeyRange> take_ranges();
+
+ private:
+  struct Entry {
+    KeyRange range;
+    uint64_t preceding_readable_bytes = 0;  // Since the previous range.
+  };
+
+  void merge_to_limit();
+
+  std::vector<Entry> entries_;
+  uint64_t readable_bytes_ = 0;
+};
 
 // Reads a damaged copy in key order, and records the ranges in which reads fail. It changes nothing
 // in that copy. All members that use an engine block.
@@ -26,20 +53,20 @@ class ReadableRowScan {
   const std::vector<TenantId>& get_tenants() const { return source_.tenants; }
   const std::shared_ptr<Engine>& get_destination() const { return destination_; }
 
-  // The shards of the source, with each unreadable range that the scan has passed as incomplete.
+  // The shards of the source, with each unreadable range as incomplete. Requires: is_finished().
   const ShardMap& get_shards() const { return shards_; }
 
  private:
-  Status skip_unreadable_range();
-  Status copy_private_keys();
+  void skip_unreadable_range(KeyRange range);
+  Status finish_copy();
 
   StoredReplica source_;
   std::shared_ptr<Engine> destination_;
   bool should_align_ranges_;
   ShardMap shards_;
   Bytes position_;
-  size_t unreadable_range_count_ = 0;
-  EngineBatch last_batch_;  // Clears the copied rows of aligned ranges.
+  UnreadableRanges unreadable_ranges_;
+  size_t boundary_search_count_ = 0;
 };
 
 // Whether each owned range that is incomplete in `shards` is complete in `fetchable_shards`.

@@ -26,6 +26,8 @@ std::optional<uint64_t> parse_table_name(std::string_view name);
 struct FileExtent {
   uint64_t begin = 0;
   uint64_t end = 0;
+
+  friend bool operator==(const FileExtent&, const FileExtent&) = default;
 };
 
 // An immutable file of sections. Only its directory is always in memory. Thread-safe.

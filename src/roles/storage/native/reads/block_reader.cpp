@@ -22,7 +22,12 @@ Result<BytesView> BlockReader::read_block(const Table& table, FileExtent block, 
       return payload_ = *cached_block_;
     }
     window_table_ = nullptr;
-    const Result<BytesView> bytes = table.read_extent(window, access, window_buffer_);
+    Result<BytesView> bytes = table.read_extent(window, access, window_buffer_);
+    // An unreadable sector in the read-ahead must not fail the read of `block`.
+    if (!bytes.is_ok() && !bytes.has_error(ErrorCode::would_block) && window != block) {
+      window = block;
+      bytes = table.read_extent(window, access, window_buffer_);
+    }
     CIRRUS_RETURN_IF_ERROR(bytes);
     window_table_ = &table;
     window_offset_ = window.begin;

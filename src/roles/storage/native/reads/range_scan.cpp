@@ -28,4 +28,23 @@ Result<KeyRange> scan_runs(RunSpan runs, const ScanOptions& options, RowVisitor 
   return KeyRange();
 }
 
+std::optional<KeyRange> scan_runs_to_unreadable_range(RunSpan runs, KeyRangeView range,
+                                                      RowVisitor visit) {
+  RunMerger merger(runs, {range}, true);
+  KeyBuffer position;
+  position.assign(range.begin);
+  while (merger.move_to_next()) {
+    if (merger.get_kind() != EntryKind::value) continue;
+    if (!visit(merger.get_key(), merger.get_value())) return std::nullopt;
+    position.assign(merger.get_key());
+    position.append_zero_byte();
+  }
+  if (merger.get_status().is_ok() || position.get_view() >= range.end) return std::nullopt;
+  // The range of a malformed block may begin before rows that were visited.
+  KeyRange unreadable = merger.get_unreadable_range();
+  unreadable.begin = std::max(unreadable.begin, Bytes(position.get_view()));
+  unreadable.end = std::max(unreadable.end, get_key_after(unreadable.begin));
+  return unreadable;
+}
+
 }  // namespace cirrus::native_engine

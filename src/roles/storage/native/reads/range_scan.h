@@ -8,4 +8,8 @@ namespace cirrus::native_engine {
 // Implements Engine::scan_part().
 Result<KeyRange> scan_runs(RunSpan runs, const ScanOptions& options, RowVisitor visit);
 
+// Implements Engine::scan_to_unreadable_range().
+std::optional<KeyRange> scan_runs_to_unreadable_range(RunSpan runs, KeyRangeView range,
+                                                      RowVisitor visit);
+
 }  // namespace cirrus::native_engine

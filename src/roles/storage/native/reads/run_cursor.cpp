@@ -17,6 +17,14 @@ constexpr size_t kCachedWindowCount = 2;
 // Each hidden row that the cursor skips without its block costs a search of the key list.
 constexpr size_t kMaxUnloadedSkipCount = 16;
 
+// The first key above all keys with `prefix`, if there is one.
+std::optional<Bytes> find_prefix_end(BytesView prefix) {
+  Bytes end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  if (end.empty()) return std::nullopt;
+  end.back() = static_cast<char>(end.back() + 1);
+  return end;
+}
+
 }  // namespace
 
 RunCursor::RunCursor(const Run& run, Stream stream, const ScanOptions& options)
@@ -46,12 +54,29 @@ Status RunCursor::resolve() {
     seek_cleared_range();
     return {};
   }
-  if (index_->get_keys().empty() || options_.access == Access::compaction ||
-      unloaded_skip_count_ > kMaxUnloadedSkipCount) {
-    return load_block();
+  if (index_->get_keys().empty() || options_.access == Access::compaction) return load_block();
+  if (unloaded_skip_count_ > kMaxUnloadedSkipCount) {
+    // The scan may need no row of this block, so its damage is no failure yet.
+    const Status status = load_block();
+    if (status.is_ok() || status.has_error(ErrorCode::would_block)) return status;
+    unloaded_skip_count_ = 0;
   }
   apply_key_list();
   return {};
+}
+
+Bytes RunCursor::get_unreadable_end() const {
+  if (stage_ == Stage::malformed || index_ == nullptr) return Bytes(limit_);
+  Bytes end(separators_.is_valid() ? std::min(separators_.get_key(), limit_) : limit_);
+  if (stage_ != Stage::filtered) return end;
+  // The key list names the unreadable row, so the block has no other before the next listed key.
+  EntryCursor keys(index_->get_keys());
+  keys.seek_after(position_.get_view());
+  if (keys.is_valid() && keys.get_key() < end) end = keys.get_key();
+  keys.move_to_previous();
+  if (!keys.is_valid()) return end;
+  if (keys.get_kind() != EntryKind::key_prefix) return get_key_after(keys.get_key());
+  return std::min(end, find_prefix_end(keys.get_key()).value_or(end));
 }
 
 // Leaves `index_` null if it has advanced the position instead.
@@ -111,10 +136,9 @@ void RunCursor::apply_key_list() {
   position_.assign(keys.get_key());
   if (options_.is_reverse && keys.get_kind() == EntryKind::key_prefix) {
     // The position was above all keys with this prefix, so the prefix has a byte below 0xff.
-    const size_t index = keys.get_key().find_last_not_of('\xff');
-    if (index == BytesView::npos) return set_position(limit_);
-    const auto next_byte = static_cast<char>(keys.get_key()[index] + 1);
-    position_.replace_suffix(index, {&next_byte, 1});
+    const std::optional<Bytes> end = find_prefix_end(keys.get_key());
+    if (!end.has_value()) return set_position(limit_);
+    position_.assign(*end);
   } else if (options_.is_reverse) {
     position_.append_zero_byte();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/key_range.h"
 #include "roles/storage/native/reads/block_reader.h"
 #include "roles/storage/native/run_set.h"
 
@@ -38,6 +39,10 @@ class RunCursor {
   // Advances get_key(), or comes closer to loading its entry. Requires: neither loaded nor
   // finished.
   Status resolve();
+
+  // The end of the keys from get_key() on that the failed read may hold. Requires: resolve() has
+  // failed in a forward scan.
+  Bytes get_unreadable_end() const;
 
   // These four require is_loaded().
   EntryKind get_kind() const { return entries_.get_kind(); }

@@ -76,6 +76,7 @@ bool RunMerger::move_to_next() {
     if (!first.is_loaded()) {
       if (Status status = first.resolve(); !status.is_ok()) {
         status_ = std::move(status);
+        has_first_cursor_failed_ = true;
         if (status_.has_error(ErrorCode::would_block)) request_further_blocks();
         return false;
       }
@@ -97,6 +98,20 @@ bool RunMerger::move_to_next() {
   key_ = first.get_key();
   value_ = is_row ? first.get_value() : first.get_cleared_range_stop();
   return true;
+}
+
+KeyRange RunMerger::get_unreadable_range() const {
+  if (!has_first_cursor_failed_) return make_single_key_range(operand_key_.get_view());
+  const RunCursor* failed = order_.front();
+  KeyRange range{Bytes(failed->get_key()), failed->get_unreadable_end()};
+  // The cleared range of a newer run hides the damage.
+  for (const RunCursor* cursor : order_) {
+    if (cursor < failed && cursor->get_stream() == Stream::cleared_ranges &&
+        cursor->get_key() < range.end) {
+      range.end = cursor->get_key();
+    }
+  }
+  return range;
 }
 
 // `older_row` is the first cursor if that has a value or a deletion for the key of the operands.

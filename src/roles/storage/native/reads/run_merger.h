@@ -16,6 +16,8 @@ class RunMerger {
   // Returns false at the end, and after a failure.
   bool move_to_next();
   const Status& get_status() const { return status_; }
+  // The keys whose entries the failed read may hold. Requires: a forward scan has failed.
+  KeyRange get_unreadable_range() const;
 
   // The views last until the next move. A cleared range is a deletion, from get_key() to
   // get_value() in the direction of the scan.
@@ -37,6 +39,7 @@ class RunMerger {
   std::vector<RunCursor> cursors_;
   std::vector<RunCursor*> order_;  // The unfinished cursors, by is_before().
   Status status_;
+  bool has_first_cursor_failed_ = false;  // Otherwise a failure is that of `operand_key_`.
 
   bool is_first_cursor_current_ = false;
   bool is_cleared_range_ = false;
