@@ -2,10 +2,10 @@
 
 #include "cli/command.h"
 #include "cli/connection.h"
-#include "cli/shell/data_commands.h"
 #include "client/database.h"
 #include "cluster/disaster_recovery/recover_procedure.h"
 #include "cluster/disaster_recovery/salvage_tenants.h"
+#include "protocol/prefix_range.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::cli {

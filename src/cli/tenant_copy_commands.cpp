@@ -46,16 +46,6 @@ Task<Result<std::string>> run_export(Database& database, const TenantCopyOptions
                         options.store.url);
 }
 
-// The prefix is written as a quoted word of the shell.
-Result<Bytes> parse_prefix(const std::string& text) {
-  const Result<std::vector<Statement>> statements = parse_statements('"' + text + '"');
-  CIRRUS_RETURN_IF_ERROR(statements);
-  if (statements->size() == 1 && statements->front().size() == 1)
-    return statements->front().front();
-  return make_error(ErrorCode::invalid_argument, "--prefix {} has a quote without a backslash",
-                    text);
-}
-
 Task<Status> import_from_foundationdb(Database& database, const TenantCopyOptions& options,
                                       std::string cluster_file_path, RestoreProgress& progress) {
   const Result<Bytes> prefix = parse_prefix(options.escaped_prefix);

@@ -2,7 +2,7 @@
 
 #include "client/database_context.h"
 #include "client/writes/tenant_committer.h"
-#include "protocol/tenant_messages.h"
+#include "protocol/feed_messages.h"
 #include "rpc/tls/tls_context.h"
 #include "runtime/combinators.h"
 
@@ -28,6 +28,21 @@ Task<Result<std::vector<TenantId>>> find_tenant_ids(Database& database,
     }
   }
   co_return ids;
+}
+
+Error make_missing_tenant_error(BytesView name) {
+  return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist", escape_bytes(name));
+}
+
+Task<Result<Version>> change_feed(client::DatabaseContext& context, Bytes tenant_name,
+                                  ChangeFeedRequest request) {
+  const auto prepare = [&](const ListTenantsReply& listing) -> Status {
+    if (listing.tenants.empty()) return make_missing_tenant_error(tenant_name);
+    request.tenant = listing.tenants.front().id;
+    return {};
+  };
+  co_return co_await client::commit_tenant_request(context, request,
+                                                   make_single_key_range(tenant_name), prepare);
 }
 
 }  // namespace
@@ -145,8 +160,7 @@ Task<Result<TenantQuota>> Database::update_quota(std::optional<Bytes> name,
     if (request.is_default) {
       request.quota = listing.default_quota;
     } else if (listing.tenants.empty()) {
-      return make_error(ErrorCode::tenant_not_found, "tenant {} does not exist",
-                        escape_bytes(request.name));
+      return make_missing_tenant_error(request.name);
     } else {
       request.quota = listing.tenants.front().quota;
       request.tenant = listing.tenants.front().id;
@@ -161,6 +175,15 @@ Task<Result<TenantQuota>> Database::update_quota(std::optional<Bytes> name,
     if (version.is_ok()) co_return request.quota;
     if (!version.has_error(ErrorCode::not_committed)) co_return version.get_error();
   }
+}
+
+Task<Result<Version>> Database::create_feed(Bytes tenant_name, FeedInfo feed) {
+  return change_feed(*context_, std::move(tenant_name), {.feed = std::move(feed)});
+}
+
+Task<Result<Version>> Database::delete_feed(Bytes tenant_name, std::string feed_name) {
+  return change_feed(*context_, std::move(tenant_name),
+                     {.feed = {std::move(feed_name)}, .is_deletion = true});
 }
 
 Task<Result<std::vector<TenantInfo>>> Database::list_tenants(KeyRange names, uint32_t limit,

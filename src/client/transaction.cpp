@@ -2,8 +2,10 @@
 
 #include "base/backoff.h"
 #include "base/checksum.h"
+#include "client/reads/feed_reads.h"
 #include "client/reads/reads.h"
 #include "client/watch_state.h"
+#include "protocol/feed_rows.h"
 
 namespace cirrus {
 namespace {
@@ -206,6 +208,20 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
       });
 }
 
+Task<Result<ChangePage>> Transaction::read_changes(std::string feed, KeyRange positions,
+                                                   RangeOptions options) {
+  return run_read<ChangePage>(Status(), [feed = std::move(feed), positions = std::move(positions),
+                                         options](Attempt& attempt) mutable {
+    return client::read_changes(attempt, std::move(feed), std::move(positions), options);
+  });
+}
+
+Task<Result<Bytes>> Transaction::get_feed_head(std::string feed, Isolation isolation) {
+  return run_read<Bytes>(Status(), [feed = std::move(feed), isolation](Attempt& attempt) mutable {
+    return client::read_feed_head(attempt, std::move(feed), isolation);
+  });
+}
+
 // Unlike a read, an estimate neither delays the commit nor makes it fail.
 Task<Result<EstimateSizeReply>> Transaction::estimate_size(KeyRange range, uint64_t chunk_bytes) {
   const boost::intrusive_ptr<Attempt> attempt = attempt_;
@@ -311,22 +327,38 @@ Watch Transaction::watch(Bytes key) {
   Result<client::KeyWrite> write = prepare_watch(key);
   if (!write.is_ok())
     return Watch(std::make_shared<client::WatchState>(context_, write.get_error()));
+  if (!write->is_independent) attempt_->get_writes().add_read_conflict(key);
+  return start_watch(std::move(key), *std::move(write), Status());
+}
+
+Watch Transaction::watch_feed_head(std::string feed) {
+  Status status = check_watchable();
+  if (status.is_ok() && !check_feed_name(feed).is_ok()) status = make_feed_not_found_error(feed);
+  if (!status.is_ok())
+    return Watch(std::make_shared<client::WatchState>(context_, status.get_error()));
+  return start_watch(FeedKeys(feed).get_head_key(), {}, make_feed_not_found_error(feed));
+}
+
+Watch Transaction::start_watch(Bytes key, client::KeyWrite write, Status absence_status) {
   // The watch reads its key in a task, which starts after the calls that follow this one.
   attempt_->require_read_version();
-  if (!write->is_independent) attempt_->get_writes().add_read_conflict(key);
   attempt_->set_watch_timeout(get_remaining_time());
-  return Watch(std::make_shared<client::WatchState>(attempt_, std::move(key), *std::move(write)));
+  return Watch(std::make_shared<client::WatchState>(attempt_, std::move(key), std::move(write),
+                                                    std::move(absence_status)));
+}
+
+Status Transaction::check_watchable() {
+  CIRRUS_RETURN_IF_ERROR(check_usable());
+  if (!options_.is_read_your_writes) return Error{ErrorCode::watches_disabled, {}};
+  if (context_.watch_count < context_.options.max_watch_count) return {};
+  return make_error(ErrorCode::too_many_watches, "{} watches are open, which is max_watch_count",
+                    context_.watch_count);
 }
 
 Result<client::KeyWrite> Transaction::prepare_watch(BytesView key) {
-  CIRRUS_RETURN_IF_ERROR(check_usable());
-  if (!options_.is_read_your_writes) return Error{ErrorCode::watches_disabled, {}};
+  CIRRUS_RETURN_IF_ERROR(check_watchable());
   CIRRUS_RETURN_IF_ERROR(client::check_readable_key(key));
   CIRRUS_RETURN_IF_ERROR(check_key(key));
-  if (context_.watch_count >= context_.options.max_watch_count) {
-    return make_error(ErrorCode::too_many_watches, "{} watches are open, which is max_watch_count",
-                      context_.watch_count);
-  }
   return find_visible_write(key, Isolation::serializable);
 }
 

@@ -184,7 +184,9 @@ class Transaction {
   std::shared_ptr<const client::WriteIndex> get_visible_writes(Isolation isolation);
   Result<client::KeyWrite> find_visible_write(BytesView key, Isolation isolation,
                                               bool accepts_placeholder = false);
+  Status check_watchable();
   Result<client::KeyWrite> prepare_watch(BytesView key);
+  Watch start_watch(Bytes key, client::KeyWrite write, Status absence_status);
   Task<Result<EstimateSizeReply>> estimate_size(KeyRange range, uint64_t chunk_bytes);
 
   // Runs the Task that `start_read(attempt)` returns, subject to the timeout and to cancel().

@@ -177,13 +177,14 @@ WatchState::WatchState(DatabaseContext& context, Error error)
   outcome_.set_value(std::move(error));
 }
 
-WatchState::WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write)
+WatchState::WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
+                       Status absence_status)
     : context_(attempt->get_context()),
       request_{.key = std::move(key)},
       tasks_(context_.runtime.get_scheduler()) {
   ++context_.watch_count;
-  tasks_.spawn(
-      run(attempt, read_value_and_commit(attempt, Attempt::ReadGuard(attempt), std::move(write))));
+  tasks_.spawn(run(attempt, read_value_and_commit(attempt, Attempt::ReadGuard(attempt),
+                                                  std::move(write), std::move(absence_status))));
 }
 
 WatchState::~WatchState() {
@@ -209,12 +210,14 @@ Task<> WatchState::run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read)
 
 Task<Status> WatchState::read_value_and_commit(boost::intrusive_ptr<Attempt> attempt,
                                                std::optional<Attempt::ReadGuard> guard,
-                                               KeyWrite write) {
+                                               KeyWrite write, Status absence_status) {
   const Status status = co_await attempt->prepare_reads();
   Result<std::optional<Bytes>> value = status.is_ok() ? Error{} : status.get_error();
   if (status.is_ok()) {
     value = co_await read_value(*attempt, request_.key, std::move(write), Isolation::snapshot);
   }
+  if (value.is_ok() && !value->has_value() && !absence_status.is_ok())
+    value = absence_status.get_error();
   if (!value.is_ok()) {
     attempt->record_read_failure(value.get_error());
     co_return value.get_error();

@@ -10,8 +10,9 @@ class WatchState {
   // A watch that has failed already.
   WatchState(DatabaseContext& context, Error error);
 
-  // `write` is the attempt's own write of `key`.
-  WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write);
+  // `write` is the attempt's own write of `key`. The read has `absence_status` if `key` is absent.
+  WatchState(const boost::intrusive_ptr<Attempt>& attempt, Bytes key, KeyWrite write,
+             Status absence_status);
   WatchState(const WatchState&) = delete;
   WatchState& operator=(const WatchState&) = delete;
   ~WatchState();
@@ -21,7 +22,8 @@ class WatchState {
  private:
   Task<> run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read);
   Task<Status> read_value_and_commit(boost::intrusive_ptr<Attempt> attempt,
-                                     std::optional<Attempt::ReadGuard> guard, KeyWrite write);
+                                     std::optional<Attempt::ReadGuard> guard, KeyWrite write,
+                                     Status absence_status);
   Task<Status> wait_for_change();
 
   DatabaseContext& context_;

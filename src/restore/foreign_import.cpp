@@ -1,6 +1,7 @@
 #include "restore/foreign_import.h"
 
 #include "base/checksum.h"
+#include "protocol/prefix_range.h"
 #include "restore/staging.h"
 #include "runtime/combinators.h"
 
@@ -10,14 +11,6 @@ namespace {
 // Well below the source's limit on the age of a transaction.
 constexpr Duration kConflictCheckInterval = 250ms;
 constexpr TenantId kSourceTenant = 1;
-
-// Requires: prefix < kUserKeyEnd.
-KeyRange make_prefix_range(const Bytes& prefix) {
-  if (prefix.empty()) return {{}, Bytes(kUserKeyEnd)};
-  Bytes end_key = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
-  end_key.back() = static_cast<char>(static_cast<uint8_t>(end_key.back()) + 1);
-  return {prefix, std::move(end_key)};
-}
 
 class ForeignImport {
  public:

@@ -31,7 +31,10 @@ Result<std::vector<backup::CatalogTenant>> select_tenants(const backup::TenantCa
   }
   const Bytes& name = *request.tenant_name;
   if (const auto tenant = catalog.tenants.find(name); tenant != catalog.tenants.end()) {
-    tenants.push_back({tenant->second.id, request.new_name.value_or(name), tenant->second.quota});
+    tenants.push_back({.id = tenant->second.id,
+                       .name = request.new_name.value_or(name),
+                       .quota = tenant->second.quota,
+                       .feeds = tenant->second.feeds});
     return tenants;
   }
   const auto deletion = catalog.deletion_versions.find(name);

@@ -109,7 +109,8 @@ class StagingJob {
       CIRRUS_CO_RETURN_IF_ERROR(reply);
       for (const TenantId id : reply->tenants) {
         const backup::CatalogTenant& tenant = tenants.front();
-        publication_.tenants.push_back({tenant.name, tenant.quota, id, tenant.is_read_only});
+        publication_.tenants.push_back(
+            {tenant.name, tenant.quota, id, tenant.is_read_only, tenant.feeds});
         tenants = tenants.subspan(1);
       }
     }

@@ -79,7 +79,10 @@ Task<Status> clone_tenant(Database& database, Bytes name, Bytes new_name, Restor
   const Result<TenantInfo> tenant = co_await client.find_tenant(std::move(name));
   CIRRUS_CO_RETURN_IF_ERROR(tenant);
   const restore::TenantSource source{
-      .tenants = {{tenant->id, std::move(new_name), tenant->quota}},
+      .tenants = {{.id = tenant->id,
+                   .name = std::move(new_name),
+                   .quota = tenant->quota,
+                   .feeds = tenant->feeds}},
       .write_data = [&database, id = tenant->id](backup::ReplayTarget& target) {
         return read_steps(database, id, [&target, id](backup::TenantCopyStep step) {
           return write_step(target, id, std::move(step));

@@ -1,6 +1,7 @@
 #include "restore/tenant_writer.h"
 
 #include "protocol/backup_messages.h"
+#include "protocol/feed_rows.h"
 #include "restore/batch_markers.h"
 
 namespace cirrus::restore {
@@ -15,7 +16,8 @@ constexpr size_t kRowBatchFactor = 2;
 Task<Status> add_mutations(Transaction& transaction, const MutationList& mutations) {
   transaction.get_options().is_read_your_writes = false;
   for (const auto& [type, key, value] : mutations) {
-    if (is_marker_key(key)) continue;
+    // A subscriber may have seen later changes than the restored ones, so each feed starts again.
+    if (is_marker_key(key) || is_feed_key(key)) continue;
     if (key == kMetadataVersionKey) {
       // A new value invalidates what applications have cached under the tenant's name.
       transaction.apply_atomic(MutationType::set_versionstamped_value, key,

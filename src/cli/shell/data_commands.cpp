@@ -3,6 +3,8 @@
 #include <charconv>
 
 #include "cli/shell/tokenizer.h"
+#include "protocol/feed_rows.h"
+#include "protocol/prefix_range.h"
 
 namespace cirrus::cli {
 namespace {
@@ -80,11 +82,27 @@ Task<Result<std::string>> clear_range(Transaction& transaction, Arguments argume
   co_return "";
 }
 
-KeyRange make_prefix_range(BytesView prefix) {
-  Bytes end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
-  if (end.empty()) return {Bytes(prefix), Bytes(kUserKeyEnd)};
-  end.back() = static_cast<char>(end.back() + 1);
-  return {Bytes(prefix), end};
+Task<Result<std::string>> get_changes(Transaction& transaction, Arguments arguments) {
+  KeyRange positions{{}, Bytes(kPositionEnd)};
+  if (arguments.size() >= 2) {
+    const Result<Version> version = parse_integer<Version>(arguments[1]);
+    CIRRUS_CO_RETURN_IF_ERROR(version);
+    positions.begin = get_key_after(make_last_position(std::max<Version>(*version, 0)));
+  }
+  const Result<uint32_t> row_limit =
+      arguments.size() == 3 ? parse_integer<uint32_t>(arguments[2]) : kDefaultRowLimit;
+  CIRRUS_CO_RETURN_IF_ERROR(row_limit);
+  const Result<ChangePage> page =
+      co_await transaction.read_changes(arguments[0], positions, {.row_limit = *row_limit});
+  CIRRUS_CO_RETURN_IF_ERROR(page);
+  std::string output;
+  for (const auto& [position, type, key, value] : page->changes) {
+    output +=
+        fmt::format("{} {} {}{}\n", decode_big_endian(position), get_operation_name(type),
+                    quote_bytes(key), type == MutationType::clear ? "" : " " + quote_bytes(value));
+  }
+  if (page->has_more) output += fmt::format("# stopped at the limit of {} rows\n", *row_limit);
+  co_return output;
 }
 
 }  // namespace cirrus::cli

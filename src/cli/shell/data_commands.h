@@ -18,8 +18,6 @@ Task<Result<std::string>> set_value(Transaction& transaction, std::span<const By
 Task<Result<std::string>> add_number(Transaction& transaction, std::span<const Bytes> arguments);
 Task<Result<std::string>> clear_key(Transaction& transaction, std::span<const Bytes> arguments);
 Task<Result<std::string>> clear_range(Transaction& transaction, std::span<const Bytes> arguments);
-
-// The application keys that begin with `prefix`.
-KeyRange make_prefix_range(BytesView prefix);
+Task<Result<std::string>> get_changes(Transaction& transaction, std::span<const Bytes> arguments);
 
 }  // namespace cirrus::cli

@@ -1,6 +1,7 @@
 #include "cli/shell/interpreter.h"
 
 #include "cli/shell/data_commands.h"
+#include "protocol/prefix_range.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::cli {
@@ -55,6 +56,8 @@ std::span<const Interpreter::Command> Interpreter::get_commands() {
       {"clear", "KEY", "Remove a key", 1, 1, clear_key, nullptr},
       {"clearrange", "BEGIN END", "Remove the keys from BEGIN to before END", 2, 2, clear_range,
        nullptr},
+      {"changes", "FEED [VERSION [LIMIT]]", "Print a feed's changes after VERSION", 1, 3,
+       get_changes, nullptr},
       {"begin", "", "Start a transaction; commit within 5 s of its first read", 0, 0, nullptr,
        &Interpreter::begin_transaction},
       {"commit", "", "Commit the transaction", 0, 0, nullptr, &Interpreter::commit_transaction},

@@ -85,6 +85,15 @@ std::vector<Statement> split_malformed_line(std::string_view line) {
   return *parse_statements(plain_line);
 }
 
+Result<Bytes> parse_prefix(const std::string& text) {
+  const Result<std::vector<Statement>> statements = parse_statements('"' + text + '"');
+  CIRRUS_RETURN_IF_ERROR(statements);
+  if (statements->size() == 1 && statements->front().size() == 1)
+    return statements->front().front();
+  return make_error(ErrorCode::invalid_argument, "--prefix {} has a quote without a backslash",
+                    text);
+}
+
 std::string escape_word_suffix(BytesView bytes) {
   std::string text;
   for (const char character : escape_bytes(bytes, bytes.size())) {

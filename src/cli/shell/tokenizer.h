@@ -22,6 +22,9 @@ Result<std::vector<Statement>> parse_statements(std::string_view line);
 // escape sequences and comments.
 std::vector<Statement> split_malformed_line(std::string_view line);
 
+// Parses the value of a --prefix option, which is written as the inside of a quoted word.
+Result<Bytes> parse_prefix(const std::string& text);
+
 // Returns one word that parse_statements() reads as `bytes`.
 std::string quote_bytes(BytesView bytes);
 

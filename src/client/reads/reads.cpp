@@ -118,6 +118,13 @@ Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Resul
 
 Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOptions options,
                                      WriteSnapshot writes) {
+  if (range.end > kServerKeyBegin) range.end = kServerKeyBegin;
+  return scan_range(attempt, std::move(range), options, std::move(writes));
+}
+
+Task<Result<RangeResult>> scan_range(Attempt& attempt, KeyRange range, RangeOptions options,
+                                     WriteSnapshot writes) {
+  CIRRUS_ASSERT(range.end <= kServerKeyBegin || attempt.is_prepared());
   if (range.is_empty()) co_return RangeResult{};
   if (writes != nullptr && !writes->intersects(range.begin, range.end)) writes = nullptr;
   RangeScan scan(std::move(range), options, writes.get());

@@ -14,7 +14,11 @@ using WriteSnapshot = std::shared_ptr<const WriteIndex>;
 // Requires: for a serializable read, no write comes between finding `write` and the Task's start.
 Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Result<KeyWrite> write,
                                               Isolation isolation);
+// Leaves out the server keys.
 Task<Result<RangeResult>> read_range(Attempt& attempt, KeyRange range, RangeOptions options,
+                                     WriteSnapshot writes);
+// Requires: if `range` has server keys, the attempt is prepared, so that this is no first read.
+Task<Result<RangeResult>> scan_range(Attempt& attempt, KeyRange range, RangeOptions options,
                                      WriteSnapshot writes);
 Task<Result<RangeResult>> read_selected_range(Attempt& attempt, KeySelector begin, KeySelector end,
                                               RangeOptions options, WriteSnapshot writes);

@@ -1,6 +1,7 @@
 #include "client/writes/tenant_committer.h"
 
 #include "base/probe.h"
+#include "protocol/feed_messages.h"
 
 namespace cirrus::client {
 namespace {
@@ -73,5 +74,7 @@ template Task<Result<Version>> commit_tenant_request(
 template Task<Result<Version>> commit_tenant_request(
     DatabaseContext&, SetTenantQuotaRequest&, KeyRange,
     std::function<Status(const ListTenantsReply&)>);
+template Task<Result<Version>> commit_tenant_request(
+    DatabaseContext&, ChangeFeedRequest&, KeyRange, std::function<Status(const ListTenantsReply&)>);
 
 }  // namespace cirrus::client

@@ -1,6 +1,6 @@
 #pragma once
 
-// Sends changes of tenants and quotas so that each applies at most once.
+// Sends changes of tenants, quotas and feeds so that each applies at most once.
 
 #include <functional>
 
@@ -13,7 +13,7 @@ namespace cirrus::client {
 // from that listing, and sets the id and the versions. After any error but
 // commit_unknown_result_fatal and commit_outcome_denied, the change has not applied and never will.
 // Returns the commit version.
-// `Request` is ChangeTenantsRequest or SetTenantQuotaRequest.
+// `Request` is ChangeTenantsRequest, SetTenantQuotaRequest or ChangeFeedRequest.
 template <typename Request>
 Task<Result<Version>> commit_tenant_request(DatabaseContext& context, Request& request,
                                             KeyRange names,

@@ -1,7 +1,9 @@
 #include "roles/commit_proxy/admission.h"
 
 #include "base/probe.h"
+#include "protocol/feed_rows.h"
 #include "roles/commit_proxy/clear_routing.h"
+#include "roles/commit_proxy/feed_writer.h"
 
 namespace cirrus::commit_proxy {
 
@@ -60,7 +62,11 @@ Status Admission::check_permission(const CommitRequest& request,
 Status Admission::admit_transaction(const CommitRequest& request, const RequestSummary& summary) {
   CIRRUS_RETURN_IF_ERROR(check_permission(request, summary));
   const size_t previous_logged_bytes = logged_bytes_;
-  if (summary.range_clear_count > 0) CIRRUS_RETURN_IF_ERROR(reserve_logged_bytes(request));
+  const size_t feed_bytes =
+      measure_feed_growth(find_feeds(metadata_, request.tenant), request.mutations).byte_count;
+  if (summary.range_clear_count > 0 || feed_bytes > 0) {
+    CIRRUS_RETURN_IF_ERROR(reserve_logged_bytes(request, feed_bytes));
+  }
   const size_t byte_count =
       std::max(request.mutations.get_byte_size(), logged_bytes_ - previous_logged_bytes);
   CIRRUS_RETURN_IF_ERROR(check_log_space(byte_count));
@@ -85,14 +91,15 @@ Status Admission::check_log_space(size_t byte_count) const {
 }
 
 // A record must fit one frame, even if each mutation goes to both teams of a moving shard.
-Status Admission::reserve_logged_bytes(const CommitRequest& request) {
+Status Admission::reserve_logged_bytes(const CommitRequest& request, size_t feed_bytes) {
   constexpr size_t kMaxLoggedBytes = 4 * kMaxTransactionBytes;
   // The queue ends a batch long before this, unless it has measured the work with older metadata.
   if (logged_bytes_ > kMaxTransactionBytes) {
     return make_error(ErrorCode::server_overloaded,
-                      "range clears have filled the batch with {} bytes", logged_bytes_);
+                      "range clears and feeds have filled the batch with {} bytes", logged_bytes_);
   }
   const size_t max_bytes = logged_bytes_ + kMaxLoggedBytes;
+  logged_bytes_ += feed_bytes;
   const auto count_bytes = [&](const Shard&, const MutationView& mutation) {
     logged_bytes_ += mutation.key.size() + mutation.value.size();
     return logged_bytes_ <= max_bytes;
@@ -106,8 +113,9 @@ Status Admission::reserve_logged_bytes(const CommitRequest& request) {
     if (logged_bytes_ <= max_bytes) continue;
     return make_error(ErrorCode::transaction_too_large,
                       "the transaction's {} mutations take over {} bytes, with each range clear "
-                      "repeated for each of its shards; split the transaction or its ranges",
-                      request.mutations.size(), kMaxLoggedBytes);
+                      "repeated for each of its shards and {} bytes for change feeds; split the "
+                      "transaction or its ranges",
+                      request.mutations.size(), kMaxLoggedBytes, feed_bytes);
   }
   return {};
 }
@@ -164,22 +172,30 @@ Status Admission::check_growth(const CommitRequest& request, const TenantInfo& t
 
 Status Admission::check_teams(const CommitRequest& request, const TenantInfo& tenant) const {
   for (const MutationView& mutation : request.mutations) {
-    if (!can_grow(mutation.type)) continue;
-    const Bytes key = make_absolute_key(tenant.id, mutation.key);
-    const Team* team = metadata_.find_team(metadata_.get_shards().find(key).value.owner);
-    if (team != nullptr && team->is_full) {
-      return make_error(ErrorCode::disk_full,
-                        "storage team {}, which holds key {}, is almost full; clear data or add a "
-                        "machine",
-                        team->id, escape_bytes(mutation.key));
-    }
-    if (team != nullptr && team->is_restricted(tenant.id)) {
-      return make_error(
-          ErrorCode::disk_full,
-          "storage team {}, which holds key {}, is almost full, and tenant \"{}\" has "
-          "used its part of the remaining space; clear data or add a machine",
-          team->id, escape_bytes(mutation.key), escape_bytes(tenant.name));
-    }
+    if (can_grow(mutation.type)) CIRRUS_RETURN_IF_ERROR(check_team(tenant, mutation.key));
+  }
+  for (const FeedInfo& feed : tenant.feeds) {
+    if (measure_feed_growth({&feed, 1}, request.mutations).row_count == 0) continue;
+    CIRRUS_RETURN_IF_ERROR(check_team(
+        tenant, FeedKeys(feed.name).make_change_key(make_last_position(grant_.version))));
+  }
+  return {};
+}
+
+Status Admission::check_team(const TenantInfo& tenant, BytesView key) const {
+  const Team* team = metadata_.find_team(
+      metadata_.get_shards().find(make_absolute_key(tenant.id, key)).value.owner);
+  if (team != nullptr && team->is_full) {
+    return make_error(ErrorCode::disk_full,
+                      "storage team {}, which holds key {}, is almost full; clear data or add a "
+                      "machine",
+                      team->id, escape_bytes(key));
+  }
+  if (team != nullptr && team->is_restricted(tenant.id)) {
+    return make_error(ErrorCode::disk_full,
+                      "storage team {}, which holds key {}, is almost full, and tenant \"{}\" has "
+                      "used its part of the remaining space; clear data or add a machine",
+                      team->id, escape_bytes(key), escape_bytes(tenant.name));
   }
   return {};
 }

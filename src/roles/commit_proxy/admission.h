@@ -16,6 +16,7 @@ class Admission {
             PausedGrowthBudget& growth_budget, QuotaTolerance& quota_tolerance);
 
   const Metadata& get_metadata() const { return metadata_; }
+  const ClusterView& get_view() const { return view_; }
 
   // Checks the state of the tenant, the teams and the disks.
   Status check_permission(const CommitRequest& request, const RequestSummary& summary) const;
@@ -29,12 +30,13 @@ class Admission {
   }
 
  private:
-  Status reserve_logged_bytes(const CommitRequest& request);
+  Status reserve_logged_bytes(const CommitRequest& request, size_t feed_bytes);
   Status check_log_space(size_t byte_count) const;
   Status check_suspension(const CommitRequest& request) const;
   Status check_storage_quota(const TenantInfo& tenant, const RequestSummary& summary) const;
   Status check_growth(const CommitRequest& request, const TenantInfo& tenant) const;
   Status check_teams(const CommitRequest& request, const TenantInfo& tenant) const;
+  Status check_team(const TenantInfo& tenant, BytesView key) const;
 
   const Metadata& metadata_;
   const ClusterView& view_;
@@ -44,7 +46,7 @@ class Admission {
   std::optional<uint64_t> max_commit_bytes_;
   size_t admitted_bytes_ = 0;
   bool has_full_team_ = false;
-  size_t logged_bytes_ = 0;  // Of the transactions with range clears.
+  size_t logged_bytes_ = 0;  // Of the transactions with range clears or changes of feeds.
 };
 
 }  // namespace cirrus::commit_proxy

@@ -1,6 +1,7 @@
 #include "roles/commit_proxy/batch.h"
 
 #include "base/probe.h"
+#include "roles/commit_proxy/feed_writer.h"
 #include "roles/commit_proxy/submission_encoder.h"
 
 namespace cirrus::commit_proxy {
@@ -54,6 +55,7 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
   BatchDecision decision;
   decision.answers.reserve(get_commit_count());
   Bytes outcomes;
+  FeedWriter feeds(admission.get_metadata(), version, record);
   for (size_t position = 0; position < submitted_.size(); ++position) {
     const auto index = static_cast<uint16_t>(position);
     auto& [id, request, summary] = submitted_[index];
@@ -74,6 +76,7 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
       }
       admission.record_commit(request.tenant, summary);
       record.add_transaction(shards, request.tenant, request.mutations);
+      feeds.add_changes(request.tenant, index, request.mutations);
       Writer(outcomes).write_fixed(OutcomeEntry{request.id.client, request.id.sequence, index});
       decision.answers.push_back({id, CommitReply{version, index}});
       ++decision.accepted_count;
@@ -82,6 +85,7 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
   for (const Commit& commit : withheld_) {
     decision.answers.push_back({commit.id, make_withheld_error(commit, admission)});
   }
+  feeds.advance_heads(admission.get_view().state.get_service_seconds(version));
   if (!outcomes.empty()) {
     const Bytes key = make_outcome_key(outcome_bucket, version);
     record.add_mutation(shards.find(key).value, {MutationType::set, key, outcomes});

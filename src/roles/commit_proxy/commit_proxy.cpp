@@ -50,6 +50,7 @@ class CommitProxy final : public Role {
         service_(context.transport, service) {
     service_.add_handler(this, &CommitProxy::handle_commit);
     service_.add_handler(this, &CommitProxy::handle_await_commit);
+    service_.add_handler(this, &CommitProxy::handle_trim_feeds);
     tasks_.spawn(run());
   }
 
@@ -88,6 +89,11 @@ class CommitProxy final : public Role {
       return responder.reply({state_.get_committed_version()});
     }
     commit_waiters_.emplace(version, std::move(responder));
+  }
+
+  void handle_trim_feeds(TrimFeedsMessage message) {
+    state_.add_feed_trims(std::move(message.trims));
+    changed_.notify_all();
   }
 
   Task<> run() {

@@ -27,9 +27,12 @@ CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
 void CommitQueue::add_transaction(TransactionPointer transaction) {
   if (close_error_.has_value()) return transaction->responder.fail(*close_error_);
   const CommitRequest& request = transaction->request;
-  transaction->work_bytes =
-      compute_commit_work(request, context_.metadata.get_metadata().get_shards());
-  Status quota = meter_.admit_operation(request.tenant, request.mutations.get_byte_size());
+  const Metadata& metadata = context_.metadata.get_metadata();
+  const FeedGrowth feed_growth =
+      measure_feed_growth(find_feeds(metadata, request.tenant), request.mutations);
+  transaction->work_bytes = compute_commit_work(request, metadata.get_shards(), feed_growth);
+  Status quota = meter_.admit_operation(request.tenant,
+                                        request.mutations.get_byte_size() + feed_growth.byte_count);
   if (quota.is_ok() && transaction->summary.can_grow) quota = meter_.check_growth(request.tenant);
   if (!quota.is_ok()) return transaction->responder.fail(quota.get_error());
 

@@ -14,11 +14,13 @@ constexpr size_t kMaxCommitWork = 16 * kMebibyte;
 
 }  // namespace
 
-size_t compute_commit_work(const CommitRequest& request, const RangeMap<Shard>& shards) {
+size_t compute_commit_work(const CommitRequest& request, const RangeMap<Shard>& shards,
+                           const FeedGrowth& feed_growth) {
   const size_t range_bytes =
       request.read_ranges.get_byte_size() + request.write_ranges.get_byte_size();
   size_t work =
       range_bytes + (request.read_ranges.size() + request.write_ranges.size()) * kLookupWork;
+  work += feed_growth.byte_count + feed_growth.row_count * compute_mutation_work({});
   size_t clear_work = 0;
   for (const MutationView& mutation : request.mutations) {
     if (mutation.type != MutationType::clear_range || clear_work >= kMaxClearWork) {

@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "roles/commit_proxy/feed_writer.h"
+
 namespace cirrus::commit_proxy {
 
 ProxyState::ProxyState(const CommitProxyOptions& options, const GenerationLayout& layout,
@@ -20,6 +22,12 @@ OpenProxySessionRequest ProxyState::open_session(Metadata metadata) {
   return {proxy_index_, metadata_.get_version()};
 }
 
+void ProxyState::add_feed_trims(std::vector<FeedTrim> trims) {
+  constexpr size_t kMaxTrimCount = 1024;
+  trims.resize(std::min(trims.size(), kMaxTrimCount - feed_trims_.size()));
+  std::ranges::move(trims, std::back_inserter(feed_trims_));
+}
+
 Duration ProxyState::get_submit_delay(bool has_ready_commits, Instant now) const {
   const size_t open_count = submitted_batches_.size() + logged_batches_.size();
   if (!is_session_started_ || open_bytes_ >= options_.max_bytes_in_flight ||
@@ -28,8 +36,10 @@ Duration ProxyState::get_submit_delay(bool has_ready_commits, Instant now) const
   }
   const Duration pacing_delay = pacer_.get_delay(now, conflicts_.is_contended());
   if (has_ready_commits) return pacing_delay;
-  // A submitted batch will carry the maintenance that is due at its grant.
-  if (!maintenance_.has_value() || !submitted_batches_.empty()) return kNoTimeout;
+  // A submitted batch will carry the trims, and the maintenance that is due at its grant.
+  if (!submitted_batches_.empty()) return kNoTimeout;
+  if (!feed_trims_.empty()) return pacing_delay;
+  if (!maintenance_.has_value()) return kNoTimeout;
   return std::max(pacing_delay, maintenance_->get_due_time() - now);
 }
 
@@ -74,6 +84,7 @@ void ProxyState::apply_batch_grant(const BatchGrant& event, const ClusterView& v
   if (maintenance_.has_value() && now >= maintenance_->get_due_time()) {
     maintenance_->write(metadata_, view.state, version, now, record);
   }
+  write_feed_trims(view, version, record);
   BatchDecision decision = batch.apply_grant(
       event, Admission(metadata_, view, event.grant, growth_budget_, quota_tolerance_),
       get_outcome_bucket(proxy_index_), record);
@@ -93,6 +104,15 @@ void ProxyState::apply_delta_grant(const DeltaGrant& event) {
   RecordBuilder record;
   apply_and_write_delta(event, metadata_, record);
   append_record(event.grant, std::move(record));
+}
+
+// Trims pass no admission, so that locks, quotas and full disks do not stop them. Storage nodes
+// take any write after a forced recovery as proof of its salvage, which restarts the feeds anyway.
+void ProxyState::write_feed_trims(const ClusterView& view, Version version, RecordBuilder& record) {
+  const std::vector<FeedTrim> trims = std::exchange(feed_trims_, {});
+  if (metadata_.is_salvage_pending(view.state.history)) return;
+  FeedWriter writer(metadata_, version, record);
+  for (const FeedTrim& trim : trims) writer.trim_feed(trim);
 }
 
 // The sequencer detects a lost append, because the committed version stalls.

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "cluster/status/duration_histogram.h"
+#include "protocol/feed_messages.h"
 #include "roles/commit_proxy/held_conflicts.h"
 #include "roles/commit_proxy/system_writer.h"
 
@@ -39,6 +40,9 @@ class ProxyState {
   OpenProxySessionRequest open_session(Metadata metadata);
 
   void count_arrival() { pacer_.count_transactions(1); }
+
+  // The next granted batch carries them. Beyond a limit they are dropped.
+  void add_feed_trims(std::vector<FeedTrim> trims);
 
   // Returns the time until the next batch is due, or kNoTimeout if only an input can make one due.
   Duration get_submit_delay(bool has_ready_commits, Instant now) const;
@@ -94,6 +98,7 @@ class ProxyState {
 
   void apply_batch_grant(const BatchGrant& event, const ClusterView& view, Instant now);
   void apply_delta_grant(const DeltaGrant& event);
+  void write_feed_trims(const ClusterView& view, Version version, RecordBuilder& record);
   void append_record(const VersionGrant& grant, RecordBuilder record);
   void answer_committed_batches(Instant now);
 
@@ -105,6 +110,7 @@ class ProxyState {
   QuotaTolerance quota_tolerance_;
   std::optional<Maintenance> maintenance_;  // Only in the first proxy.
   Metadata metadata_;                       // With every delta that the session has delivered.
+  std::vector<FeedTrim> feed_trims_;
   VersionGrant last_grant_;
   Version committed_version_;
   Version watched_version_ = 0;

@@ -4,12 +4,42 @@
 
 #include "base/probe.h"
 #include "protocol/outcome_record.h"
+#include "roles/commit_proxy/feed_writer.h"
 
 namespace cirrus::commit_proxy {
 namespace {
 
 Duration compute_write_duration(size_t byte_count, size_t bytes_per_second) {
   return from_seconds(static_cast<double>(byte_count) / static_cast<double>(bytes_per_second));
+}
+
+// Requires: `metadata` precedes `delta`.
+std::vector<std::pair<TenantId, std::string>> list_deleted_feeds(const MetadataDelta& delta,
+                                                                 const Metadata& metadata) {
+  std::vector<std::pair<TenantId, std::string>> feeds;
+  for (const MetadataChange& change : delta.changes) {
+    const auto* put = std::get_if<PutTenant>(&change);
+    if (put == nullptr) continue;
+    for (const FeedInfo& feed : find_feeds(metadata, put->tenant.id)) {
+      if (put->tenant.find_feed(feed.name) == nullptr)
+        feeds.emplace_back(put->tenant.id, feed.name);
+    }
+  }
+  return feeds;
+}
+
+// Requires: `metadata` includes the delta of `event`.
+void start_feeds(const DeltaGrant& event, const Metadata& metadata, FeedWriter& writer) {
+  const auto start_feeds_of = [&](TenantId tenant) {
+    for (const FeedInfo& feed : find_feeds(metadata, tenant)) {
+      if (feed.start_version == event.grant.version) writer.start_feed(tenant, feed);
+    }
+  };
+  for (const MetadataChange& change : event.delta.changes) {
+    if (const auto* put = std::get_if<PutTenant>(&change)) start_feeds_of(put->tenant.id);
+    if (!std::holds_alternative<Salvage>(change)) continue;
+    for (const auto& [name, tenant] : metadata.get_tenants_with_feeds()) start_feeds_of(tenant);
+  }
 }
 
 }  // namespace
@@ -24,6 +54,7 @@ void apply_and_write_delta(const DeltaGrant& event, Metadata& metadata, RecordBu
                                       removal->clears_rows ? BytesView() : kUserKeyEnd);
     }
   }
+  const auto deleted_feeds = list_deleted_feeds(event.delta, metadata);
   std::vector<AddressedControl> controls;
   metadata.apply(event.delta, event.grant.version, &controls);
   for (const AddressedControl& entry : controls) {
@@ -35,6 +66,9 @@ void apply_and_write_delta(const DeltaGrant& event, Metadata& metadata, RecordBu
     clear.push_back({MutationType::clear_range, first_key, kRelativeKeyEnd});
     record.add_transaction(metadata.get_shards(), tenant, clear);
   }
+  FeedWriter feeds(metadata, event.grant.version, record);
+  for (const auto& [tenant, name] : deleted_feeds) feeds.clear_feed(tenant, name);
+  start_feeds(event, metadata, feeds);
 }
 
 void Maintenance::write(const Metadata& metadata, const ClusterState& state, Version version,

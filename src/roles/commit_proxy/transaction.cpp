@@ -44,6 +44,16 @@ bool is_versionstamped(MutationType type) {
          type == MutationType::set_versionstamped_value;
 }
 
+// Requires: check_mutation() succeeds. No versionstamp begins with the byte \xfe or \xff.
+Status check_writable(const MutationView& mutation) {
+  const bool is_range = mutation.type == MutationType::clear_range;
+  const BytesView key = is_range ? mutation.value : mutation.key;
+  if (is_range ? key <= kServerKeyBegin : key < kServerKeyBegin) return {};
+  return make_error(ErrorCode::key_outside_legal_range,
+                    "key '{}' is not below '{}', from which on only servers write",
+                    escape_bytes(key), escape_bytes(kServerKeyBegin));
+}
+
 }  // namespace
 
 Result<RequestSummary> validate_request(const CommitRequest& request,
@@ -63,6 +73,7 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
   CIRRUS_RETURN_IF_ERROR(check_ranges(request.write_ranges, content_bytes));
   for (const MutationView& mutation : request.mutations) {
     CIRRUS_RETURN_IF_ERROR(check_mutation(mutation));
+    CIRRUS_RETURN_IF_ERROR(check_writable(mutation));
     content_bytes += mutation.key.size() + mutation.value.size();
     summary.has_versionstamps |= is_versionstamped(mutation.type);
     if (mutation.type == MutationType::clear_range) ++summary.range_clear_count;

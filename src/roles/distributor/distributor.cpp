@@ -2,6 +2,7 @@
 
 #include "roles/distributor/backup_service.h"
 #include "roles/distributor/disaster_recovery/salvager.h"
+#include "roles/distributor/feed_trimmer.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/retention_planner.h"
 #include "roles/distributor/shard_mover.h"
@@ -35,6 +36,7 @@ class Distributor final : public Role {
         tenant_manager_(context, editor_, options.measurement_interval),
         size_monitor_(context, editor_, census_, options.measurement_interval),
         backup_service_(context, editor_),
+        feed_trimmer_(context, editor_),
         service_(context.transport, service),
         tasks_(context.runtime.get_scheduler()) {
     salvager_.add_handlers(service_);
@@ -156,6 +158,7 @@ class Distributor final : public Role {
   TenantManager tenant_manager_;
   TenantSizeMonitor size_monitor_;
   BackupService backup_service_;
+  FeedTrimmer feed_trimmer_;
   rpc::Service service_;
   TaskGroup tasks_;
 };

@@ -1,5 +1,7 @@
 #include "roles/distributor/restore_changes.h"
 
+#include "roles/distributor/feed_changes.h"
+
 namespace cirrus::distributor {
 namespace {
 
@@ -48,15 +50,20 @@ Result<Changes> plan_restore_publication(const Metadata& metadata,
   }
   Changes changes;
   HashSet<BytesView> seen_names;
-  for (const auto& [name, quota, id, is_read_only] : request.tenants) {
+  for (const auto& [name, quota, id, is_read_only, source_feeds] : request.tenants) {
     CIRRUS_RETURN_IF_ERROR(check_name(name, seen_names));
     CIRRUS_RETURN_IF_ERROR(check_name_is_free(metadata, name));
     const TenantInfo* tenant = metadata.find_tenant(id);
     if (tenant == nullptr || tenant->name != make_staging_name(request.restore, name)) {
       return make_expired_lease_error();
     }
-    changes.emplace_back(PutTenant{
-        {.id = id, .name = name, .quota = quota, .lock_change_count = is_read_only ? 1U : 0U}});
+    const Result<std::vector<FeedInfo>> feeds = restart_feeds(source_feeds);
+    CIRRUS_RETURN_IF_ERROR(feeds);
+    changes.emplace_back(PutTenant{{.id = id,
+                                    .name = name,
+                                    .quota = quota,
+                                    .lock_change_count = is_read_only ? 1U : 0U,
+                                    .feeds = *feeds}});
   }
   return changes;
 }

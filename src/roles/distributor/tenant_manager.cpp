@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
+#include "roles/distributor/feed_changes.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/storage_queries.h"
 #include "roles/distributor/tenant_changes.h"
@@ -27,6 +28,7 @@ void TenantManager::add_handlers(rpc::Service& service) {
   service.add_handler(this, &TenantManager::handle_list);
   service.add_handler(this, &TenantManager::handle_change);
   service.add_handler(this, &TenantManager::handle_set_quota);
+  service.add_handler(this, &TenantManager::handle_change_feed);
   service.add_handler(this, &TenantManager::handle_cancel);
 }
 
@@ -280,6 +282,13 @@ Result<Changes> TenantManager::plan_quota_change(const Metadata& metadata,
     change.tenant.is_over_storage_quota = false;
   }
   return Changes{std::move(change)};
+}
+
+Task<Result<TenantChangeReply>> TenantManager::handle_change_feed(ChangeFeedRequest request) {
+  co_await synchronize();
+  const Status status = co_await commit_once(
+      request, [&](const Metadata& metadata) { return plan_feed_change(metadata, request); }, {});
+  co_return make_reply(request.request_id, status);
 }
 
 Task<> TenantManager::remove_stale_locks(Duration interval) {

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "protocol/tenant_messages.h"
+#include "protocol/feed_messages.h"
 #include "roles/distributor/metadata_editor.h"
 #include "rpc/service.h"
 
 namespace cirrus::distributor {
 
-// Creates, lists and deletes tenants, and sets their quotas.
+// Creates, lists and deletes tenants, and changes their quotas and feeds.
 class TenantManager {
  public:
   TenantManager(RoleContext context, MetadataEditor& editor, Duration maintenance_interval);
@@ -18,6 +18,7 @@ class TenantManager {
   Task<Result<ListTenantsReply>> handle_list(ListTenantsRequest request);
   Task<Result<TenantChangeReply>> handle_change(ChangeTenantsRequest request);
   Task<Result<TenantChangeReply>> handle_set_quota(SetTenantQuotaRequest request);
+  Task<Result<TenantChangeReply>> handle_change_feed(ChangeFeedRequest request);
   Task<Result<RequestOutcome>> handle_cancel(CancelTenantChangeRequest request);
 
   // Returns a read version.

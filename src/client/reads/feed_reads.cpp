@@ -1,0 +1,162 @@
+#include "client/reads/feed_reads.h"
+
+#include "client/reads/reads.h"
+#include "protocol/feed_rows.h"
+#include "protocol/prefix_range.h"
+
+namespace cirrus::client {
+namespace {
+
+// What a scan has found of one feed.
+struct FeedRows {
+  ChangePage page;
+  Bytes head;
+  std::optional<FeedState> state;
+};
+
+Version get_version(BytesView position) {
+  return static_cast<Version>(std::min<uint64_t>(decode_big_endian(position), INT64_MAX));
+}
+
+Status decode_row(const FeedKeys& keys, const KeyValueView& row, FeedRows& rows) {
+  if (const std::optional<BytesView> position = keys.find_position(row.key)) {
+    Reader reader(row.value);
+    const auto [type, key, value] = MutationView::decode(reader);
+    if (reader.has_failed()) {
+      return make_error(ErrorCode::data_corrupt, "cannot decode the change at position {}",
+                        escape_bytes(*position));
+    }
+    rows.page.changes.push_back({Bytes(*position), type, Bytes(key), Bytes(value)});
+  } else if (row.key == keys.get_head_key()) {
+    rows.head = row.value;
+  } else {
+    Result<FeedState> state = FeedState::decode(row.value);
+    CIRRUS_RETURN_IF_ERROR(state);
+    rows.state = *std::move(state);
+  }
+  return {};
+}
+
+// Adds the rows of `range` to `rows`, and returns whether a limit has ended the scan.
+Task<Result<bool>> scan_rows(Attempt& attempt, const FeedKeys& keys, KeyRange range,
+                             RangeOptions options, FeedRows& rows) {
+  options.isolation = Isolation::snapshot;
+  const Result<RangeResult> result =
+      co_await scan_range(attempt, std::move(range), options, nullptr);
+  CIRRUS_CO_RETURN_IF_ERROR(result);
+  for (const KeyValueView& row : result->rows)
+    CIRRUS_CO_RETURN_IF_ERROR(decode_row(keys, row, rows));
+  co_return result->has_more;
+}
+
+// A salvage writes the state of each feed that the metadata has. It may also bring back the rows
+// of another one, to which no proxy adds changes.
+Status check_feed_exists(Attempt& attempt, std::string_view feed, const FeedRows& rows) {
+  const Version forced_version = attempt.get_context().follower.get_view()->forced_version;
+  if (rows.state.has_value() && rows.state->start_version > forced_version) return {};
+  if (*attempt.get_read_version() > forced_version) return make_feed_not_found_error(feed);
+  return make_error(ErrorCode::transaction_too_old, "read version {} precedes a forced recovery",
+                    *attempt.get_read_version());
+}
+
+// Returns the changes in `positions`, the head and the state. Those follow the last change, so a
+// subscriber that is up to date needs one request.
+Task<Result<FeedRows>> read_feed(Attempt& attempt, std::string_view feed, const KeyRange& positions,
+                                 RangeOptions options) {
+  if (!check_feed_name(feed).is_ok()) co_return make_feed_not_found_error(feed);
+  const Result<Version> version = co_await attempt.obtain_read_version();
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+  const Status prepared = co_await attempt.prepare_reads();
+  CIRRUS_CO_RETURN_IF_ERROR(prepared);
+
+  const FeedKeys keys(feed);
+  const uint32_t row_limit = options.row_limit;
+  KeyRange range{keys.make_change_key(positions.begin), keys.make_change_key(positions.end)};
+  if (!positions.is_empty() && !options.is_reverse && get_version(positions.end) > *version) {
+    range.end = keys.get_range().end;
+    if (row_limit != 0) options.row_limit = std::min(row_limit, UINT32_MAX - 3) + 3;
+  }
+  FeedRows rows;
+  Result<bool> is_limited = co_await scan_rows(attempt, keys, std::move(range), options, rows);
+  CIRRUS_CO_RETURN_IF_ERROR(is_limited);
+  std::vector<Change>& changes = rows.page.changes;
+  rows.page.has_more = *is_limited && rows.head.empty();
+  if (row_limit != 0 && changes.size() >= row_limit) {
+    changes.resize(row_limit);
+    rows.page.has_more = true;
+  }
+  if (!rows.state.has_value()) {
+    is_limited =
+        co_await scan_rows(attempt, keys, {keys.get_head_key(), keys.get_range().end}, {}, rows);
+    CIRRUS_CO_RETURN_IF_ERROR(is_limited);
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(check_feed_exists(attempt, feed, rows));
+  co_return rows;
+}
+
+Error make_trimmed_error(std::string_view feed, BytesView position, std::string_view cause) {
+  return make_error(ErrorCode::feed_position_trimmed,
+                    "feed '{}' cannot continue at position {} of version {}, because {}; read the "
+                    "prefix again, and continue after that read's version",
+                    escape_bytes(feed), escape_bytes(position), get_version(position), cause);
+}
+
+// Requires: `begin` is not empty.
+Status check_begin(const ClientView& view, std::string_view feed, const FeedState& state,
+                   BytesView begin) {
+  if (begin <= state.trimmed_position) {
+    const Version trimmed_version = get_version(state.trimmed_position);
+    return make_trimmed_error(
+        feed, begin,
+        trimmed_version == state.start_version
+            ? fmt::format("it starts after version {}", trimmed_version)
+            : fmt::format("it is trimmed through version {}", trimmed_version));
+  }
+  // A subscriber that begins at the first position of a version has seen only earlier versions.
+  const bool is_first_position =
+      begin <= make_position(make_versionstamp(get_version(begin), 0), 0);
+  const Version seen_version = get_version(begin) - (is_first_position ? 1 : 0);
+  for (const VersionJump& jump : view.skipped_versions) {
+    if (jump.from_version < seen_version && seen_version < jump.to_version) {
+      return make_trimmed_error(feed, begin, "a recovery has lost that version");
+    }
+  }
+  return {};
+}
+
+void add_prefix_conflict(Attempt& attempt, const FeedState& state) {
+  const KeyRange range = make_prefix_range(state.prefix);
+  attempt.get_writes().add_read_conflict(range.begin, range.end, nullptr);
+}
+
+}  // namespace
+
+Task<Result<ChangePage>> read_changes(Attempt& attempt, std::string feed, KeyRange positions,
+                                      RangeOptions options) {
+  // A longer bound selects the same positions.
+  for (Bytes* bound : {&positions.begin, &positions.end}) {
+    bound->resize(std::min(bound->size(), kPositionBytes + 1));
+  }
+  Result<FeedRows> rows = co_await read_feed(attempt, feed, positions, options);
+  CIRRUS_CO_RETURN_IF_ERROR(rows);
+  if (!positions.begin.empty()) {
+    // The view that names the proxy of a read version lists every loss before that version.
+    CIRRUS_CO_RETURN_IF_ERROR(check_begin(*attempt.get_context().follower.get_view(), feed,
+                                          *rows->state, positions.begin));
+  }
+  // Later commits only append, so they cannot change a full page.
+  const bool is_final = rows->page.has_more && !options.is_reverse;
+  if (options.isolation == Isolation::serializable && !is_final) {
+    add_prefix_conflict(attempt, *rows->state);
+  }
+  co_return std::move(rows->page);
+}
+
+Task<Result<Bytes>> read_feed_head(Attempt& attempt, std::string feed, Isolation isolation) {
+  Result<FeedRows> rows = co_await read_feed(attempt, feed, {}, {});
+  CIRRUS_CO_RETURN_IF_ERROR(rows);
+  if (isolation == Isolation::serializable) add_prefix_conflict(attempt, *rows->state);
+  co_return std::move(rows->head);
+}
+
+}  // namespace cirrus::client
