@@ -37,6 +37,7 @@ class ForwardingEngine : public Engine {
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
     return engine_->find_split_keys(range, part_count);
   }
+  EngineConversion* get_conversion() override { return engine_->get_conversion(); }
 
  private:
   std::shared_ptr<Engine> engine_;

@@ -44,6 +44,8 @@ struct VerifiedFile {
   uint64_t total_byte_count = 0;  // Of all files; positive.
 };
 
+class EngineConversion;
+
 // A thread-safe, single-version, ordered store for large, sorted batches. Damaged data yields
 // data_corrupt, never a wrong row. All members except the memory_only reads may block, so they
 // belong in Disk jobs, and so does destruction.
@@ -128,6 +130,9 @@ class Engine {
   // Returns keys, strictly inside `range` and in order, that divide it into about `part_count`
   // parts of equal bytes.
   virtual std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) = 0;
+
+  // Null unless the engine converts its rows to another format. It never blocks.
+  virtual EngineConversion* get_conversion() { return nullptr; }
 };
 
 // The part of `range` that remains if a scan ends before it visits `next_key`.

@@ -18,7 +18,8 @@ class RangeLoader {
   // Requires: the keys of one load increase strictly.
   virtual Status add_rows(const KeyValueList& rows) = 0;
 
-  // Makes the rows visible and durable, like Engine::write() and in order with its calls.
+  // Makes the rows visible and durable, like Engine::write() and in order with its calls. Unlike a
+  // batch, a load may leave only its first rows after a crash, or after any error but disk_full.
   virtual Status commit() = 0;
 
   virtual Status discard() = 0;
