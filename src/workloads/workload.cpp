@@ -31,14 +31,21 @@ std::unique_ptr<Workload> make_small_workload(traffic::CatalogEntry entry, uint6
     load.client_count = 2;
     load.rate_per_second = 0.3;
   }
+  if (options.data_model == traffic::DataModel::change_feed) {
+    options.subscribers_per_writer = random.draw_between(1, 3);
+    options.commits_per_writer_second = 0;
+    options.feed_retention = 1s * (1 << random.draw_between(0, 6));
+    options.max_subscriber_pause = 10s;
+    options.scan_row_count = 1U << random.draw_between(0, 8);
+  }
   return std::make_unique<traffic::TrafficWorkload>(options, load);
 }
 
 }  // namespace
 
 std::vector<std::string_view> get_workload_names() {
-  return {"random-operations", "tenant-mix", "hot-range", "queue",
-          "list-append",       "wide-clear", "watches",   "expensive-requests"};
+  return {"random-operations", "tenant-mix", "hot-range",          "queue",      "list-append",
+          "wide-clear",        "watches",    "expensive-requests", "change-feed"};
 }
 
 Result<std::unique_ptr<Workload>> make_workload(std::string_view name, uint64_t seed) {

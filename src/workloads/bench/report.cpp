@@ -14,12 +14,13 @@ struct NamedHistogram {
   traffic::LatencyHistogram LoadStatistics::* histogram;
 };
 
-constexpr std::array<NamedHistogram, 5> kHistograms = {{
+constexpr std::array<NamedHistogram, 6> kHistograms = {{
     {"read_only", &LoadStatistics::read_only_latency},
     {"writing", &LoadStatistics::writing_latency},
     {"read_version", &LoadStatistics::read_version_latency},
     {"read", &LoadStatistics::read_latency},
     {"commit", &LoadStatistics::commit_latency},
+    {"delivery", &LoadStatistics::delivery_latency},
 }};
 
 // Rounds to three decimals; a zero denominator gives 0.

@@ -65,6 +65,7 @@ class TimedSession final : public Session {
   }
 
   Transaction* find_native_transaction() override { return session_->find_native_transaction(); }
+  Database* find_native_database() override { return session_->find_native_database(); }
 
  private:
   std::unique_ptr<Session> session_;

@@ -1,6 +1,7 @@
 #include "workloads/traffic/catalog.h"
 
 #include "workloads/expensive_requests/expensive_traffic.h"
+#include "workloads/traffic/feed_traffic.h"
 #include "workloads/traffic/list_append_traffic.h"
 #include "workloads/traffic/own_writes_traffic.h"
 #include "workloads/traffic/sequential_traffic.h"
@@ -25,6 +26,9 @@ std::vector<CatalogEntry> get_catalog() {
         .mix = {{{enqueue, 1}, {dequeue, 1}}}, .max_queue_batch = 1}},
       {"list-append", "Multi-key reads and appends, checked for dependency cycles", 32,
        {.data_model = DataModel::list_append, .dataset = "list-append", .key_count = 64}},
+      {"change-feed", "One writer and 1,000 subscribers of one change feed", 1001,
+       {.data_model = DataModel::change_feed, .dataset = "change-feed", .value_bytes = 100,
+        .scan_row_count = 1'000}},
       {"point-read", "One read of the tenant-mix data", 512, {.mix = {{{read_session, 1}}}}},
       {"range-read", "A range of 50 keys of the tenant-mix data", 256,
        {.mix = {{{scan_sessions, 1}}}}},
@@ -80,6 +84,7 @@ std::unique_ptr<Traffic> make_traffic(const TrafficOptions& options) {
   if (options.data_model == DataModel::list_append) return make_list_append_traffic(options);
   if (options.data_model == DataModel::own_writes) return make_own_writes_traffic(options);
   if (options.data_model == DataModel::expensive_requests) return make_expensive_traffic(options);
+  if (options.data_model == DataModel::change_feed) return make_feed_traffic(options);
   return make_table_traffic(options);
 }
 

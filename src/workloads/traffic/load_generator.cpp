@@ -26,10 +26,16 @@ Task<> LoadGenerator::run() {
 Task<> LoadGenerator::run_client(uint32_t index) {
   const std::unique_ptr<Session> session = context_.store.open_session();
   const std::unique_ptr<TrafficClient> client = context_.traffic.make_client(
-      {*session, context_.violations, Random(random_.draw_bits()), options_.tenant_slice});
+      {*session, context_.violations, Random(random_.draw_bits()), options_.tenant_slice,
+       &context_.statistics, context_.read_clock});
   LoadStatistics& statistics = context_.statistics;
   IdleClient state;
   for (Instant now = context_.read_clock(); !context_.is_stopping();) {
+    if (std::optional<Task<>> wait = client->make_wait()) {
+      co_await *std::move(wait);
+      now = context_.read_clock();
+      continue;
+    }
     if (options_.rate_per_second == 0) {
       state.start_time = now;
     } else if (next_arrival_ <= now) {

@@ -57,6 +57,7 @@ class NativeSession final : public Session {
     return cirrus::prepare_retry(*transaction_, std::move(error));
   }
   Transaction* find_native_transaction() override { return &*transaction_; }
+  Database* find_native_database() override { return &store_.get_database(); }
 
  private:
   Task<> read_value(const Bytes& key, std::optional<Bytes>& value) {

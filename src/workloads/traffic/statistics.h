@@ -62,6 +62,8 @@ struct alignas(64) LoadStatistics {
   LatencyHistogram read_version_latency;
   LatencyHistogram read_latency;
   LatencyHistogram commit_latency;
+  // From the start of a writer's commit until a subscriber has its changes.
+  LatencyHistogram delivery_latency;
 
   int64_t get_commit_count() const {
     return read_only_commit_count.get() + write_commit_count.get();

@@ -12,8 +12,9 @@
 #include "runtime/task.h"
 
 namespace cirrus {
+class Database;
 class Transaction;
-}
+}  // namespace cirrus
 
 namespace cirrus::traffic {
 
@@ -45,6 +46,7 @@ class Session {
 
   // For operations outside this subset. Null for other clients, and valid until begin().
   virtual Transaction* find_native_transaction() { return nullptr; }
+  virtual Database* find_native_database() { return nullptr; }
 };
 
 // A client's access to a fixed list of tenants, on one event loop.

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "base/random.h"
+#include "workloads/traffic/statistics.h"
 #include "workloads/traffic/store.h"
 #include "workloads/violations.h"
 
@@ -19,6 +21,10 @@ struct TransactionPlan {
 class TrafficClient {
  public:
   virtual ~TrafficClient() = default;
+
+  // Returns a Task while the client is not ready for its next transaction. The caller awaits it
+  // outside the latencies, and asks again unless it stops, so the Task should end within a second.
+  virtual std::optional<Task<>> make_wait() { return std::nullopt; }
 
   // Selects the transaction that the following calls of run_attempt() execute.
   virtual TransactionPlan draw_transaction() = 0;
@@ -43,6 +49,9 @@ struct ClientContext {
   Violations& violations;
   Random random;
   TenantSlice tenant_slice;
+  // Both are set only for a client that runs transactions.
+  LoadStatistics* statistics = nullptr;
+  std::function<Instant()> read_clock;
 };
 
 // A measured workload: its data, its transactions and its checks. The expected state lives in

@@ -4,9 +4,18 @@
 #include <cstdint>
 #include <string>
 
+#include "base/time.h"
+
 namespace cirrus::traffic {
 
-enum class DataModel : uint8_t { table, sequential, list_append, own_writes, expensive_requests };
+enum class DataModel : uint8_t {
+  table,
+  sequential,
+  list_append,
+  own_writes,
+  expensive_requests,
+  change_feed
+};
 
 // The transactions on the table of sessions, config keys and queues.
 enum class TransactionKind : uint8_t {
@@ -54,6 +63,12 @@ struct TrafficOptions {
   // Whether each retry of a rewrite draws other sessions. It is off because most retries repeat
   // their keys; set it to measure the retry scheduler's worst case (journal/contention.md).
   bool is_redrawing_keys = false;
+
+  // Of change-feed. With a `commits_per_writer_second` of 0, writers do not wait between commits.
+  uint32_t subscribers_per_writer = UINT32_MAX;
+  double commits_per_writer_second = 10;
+  Duration feed_retention = 1h;
+  Duration max_subscriber_pause{};  // Some subscribers pause, and so fall behind the retention.
 
   // Bounds one read of the loading and the audit, which must fit in the read window.
   uint32_t max_chunk_key_count = 2000;

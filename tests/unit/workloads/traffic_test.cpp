@@ -79,8 +79,10 @@ using enum StoreFault;
 
 TEST_F(TrafficTest, EveryWorkloadAcceptsCorrectStoreAndReusesItsData) {
   for (const CatalogEntry& entry : get_catalog()) {
-    // It needs the native client, so the simulator and the cluster tests run it.
-    if (entry.options.data_model == DataModel::expensive_requests) continue;
+    // These need the native client, so the simulator and the cluster tests run them.
+    if (entry.options.data_model == DataModel::expensive_requests ||
+        entry.options.data_model == DataModel::change_feed)
+      continue;
     store_.snapshots.clear();
     for (const StoreFault fault : {unknown_outcome, none}) {
       const int64_t previous_count = statistics_.get_commit_count();
