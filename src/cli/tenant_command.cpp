@@ -4,7 +4,9 @@
 
 #include "cli/command.h"
 #include "cli/database_session.h"
+#include "cli/duration_option.h"
 #include "cli/tenant_copy_commands.h"
+#include "cli/tenant_traffic.h"
 #include "restore/backup_client.h"
 
 namespace cirrus::cli {
@@ -35,6 +37,7 @@ struct TenantOptions {
   ConnectionOptions connection;
   std::vector<std::string> names;
   std::array<std::optional<uint64_t>, kQuotaFields.size()> quota_values;
+  int64_t sample_seconds = 2;
   bool is_json = false;
   bool includes_sizes = false;
   bool is_forced = false;
@@ -113,22 +116,28 @@ Task<Status> list_tenants(Database& database, const TenantOptions& options) {
 }
 
 Task<Status> print_tenant_status(Database& database, const TenantOptions& options) {
+  // Half of the command's timeout.
+  constexpr int64_t kMaxSampleSeconds = 30;
+  if (options.sample_seconds > kMaxSampleSeconds) {
+    co_return make_error(ErrorCode::invalid_argument, "--duration {}s exceeds the limit of {}s",
+                         options.sample_seconds, kMaxSampleSeconds);
+  }
   BackupClient client(database);
   const Result<TenantInfo> tenant = co_await client.find_tenant(options.names.front());
   CIRRUS_CO_RETURN_IF_ERROR(tenant);
   const std::vector<TenantInfo> tenants{*tenant};
   const Result<StoredBytes> sizes = co_await fetch_stored_bytes(database, tenants);
   CIRRUS_CO_RETURN_IF_ERROR(sizes);
+  const Result<TenantSample> sample =
+      co_await client.sample_tenant({tenant->id, options.sample_seconds * 1s});
+  CIRRUS_CO_RETURN_IF_ERROR(sample);
   nlohmann::ordered_json row = convert_tenant(*tenant);
-  row["stored_bytes"] =
-      sizes->empty() ? nlohmann::ordered_json() : nlohmann::ordered_json(sizes->at(tenant->id));
-  if (options.is_json) {
-    fmt::print("{}\n", row.dump(2));
-    co_return Status();
-  }
-  for (const auto& [name, value] : row.items()) {
-    fmt::print("{} {}\n", name, value.is_string() ? value.get<std::string>() : value.dump());
-  }
+  std::optional<uint64_t> stored_bytes;
+  row["stored_bytes"] = nullptr;
+  if (!sizes->empty()) row["stored_bytes"] = stored_bytes.emplace(sizes->at(tenant->id));
+  row["feed_count"] = tenant->feeds.size();
+  row.update(convert_tenant_traffic(*tenant, *sample, stored_bytes));
+  fmt::print("{}", options.is_json ? row.dump(2) + "\n" : format_field_lines(row));
   co_return Status();
 }
 
@@ -209,8 +218,12 @@ void add_tenant_command(CommandSet& commands) {
   };
   add_with_name("lock", "Make a tenant refuse commits", set_lock<true>);
   add_with_name("unlock", "Permit commits again", set_lock<false>);
-  add_with_name("status", "Show a tenant's id, lock, quotas and size", print_tenant_status)
-      .add_flag("--json", options->is_json, "Print JSON");
+  CLI::App& status =
+      add_with_name("status", "Show a tenant's latency, conflicts, throttling and quota use",
+                    print_tenant_status);
+  status.add_flag("--json", options->is_json, "Print JSON");
+  add_duration_option(status, "--duration", options->sample_seconds,
+                      "How long to measure, up to 30s; default: 2s");
   add_tenant_copy_commands(group);
   CLI::App& list = add("list", "List the tenants", list_tenants);
   list.add_flag("--json", options->is_json, "Print ids and quotas as JSON");

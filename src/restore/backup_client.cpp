@@ -19,6 +19,10 @@ Task<Result<BackupStatus>> BackupClient::get_status() {
   return call_distributor(BackupStatusRequest{});
 }
 
+Task<Result<TenantSample>> BackupClient::sample_tenant(SampleTenantRequest request) {
+  return call_distributor(request);
+}
+
 Task<Result<BackupStatus>> BackupClient::wait_until_current(Duration timeout) {
   const Instant deadline = database_.get_runtime().get_time() + timeout;
   std::optional<backup::TimeSample> moment;

@@ -4,6 +4,7 @@
 #include "backup/tenant_copy_messages.h"
 #include "client/database.h"
 #include "protocol/backup_messages.h"
+#include "protocol/tenant_sample_messages.h"
 
 namespace cirrus {
 
@@ -36,6 +37,7 @@ class BackupClient {
   // Deletes the tenants with their rows, all or none.
   Task<Status> purge_tenants(std::vector<Bytes> names);
 
+  Task<Result<TenantSample>> sample_tenant(SampleTenantRequest request);
   Task<Result<backup::TenantCopyStep>> copy_tenant(backup::CopyTenantRequest request);
 
   Task<Result<BeginRestoreReply>> begin_restore(BeginRestoreRequest request);

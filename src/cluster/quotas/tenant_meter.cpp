@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
 #include "base/keep_largest.h"
 #include "base/probe.h"
+#include "cluster/quotas/latency_buckets.h"
 
 namespace cirrus {
 
@@ -159,6 +161,44 @@ Status TenantMeter::check_growth(TenantId tenant) const {
       escape_bytes(info->name));
 }
 
+void TenantMeter::add_to_sample(TenantId tenant, Duration latency, Duration wait,
+                                bool is_conflict) {
+  const auto sample = std::ranges::find(samples_, tenant, &OperationSample::tenant);
+  if (sample == samples_.end()) return;
+  add_latency(*sample, latency);
+  sample->total_wait += wait;
+  if (is_conflict) ++sample->conflict_count;
+}
+
+std::vector<OperationSample> TenantMeter::take_samples() {
+  std::vector<OperationSample> samples;
+  for (OperationSample& current : samples_) {
+    const auto meter = meters_.find(current.tenant);
+    OperationSample sample = std::exchange(current, {current.tenant});
+    if (meter == meters_.end()) continue;
+    const Counts& counts = meter->second.counts;
+    sample.served_count = counts.served_count;
+    sample.served_bytes = counts.served_bytes;
+    sample.throttled_count = counts.throttled_count;
+    sample.shed_count = counts.shed_count;
+    const uint64_t timed_count =
+        std::reduce(sample.latency_counts.begin(), sample.latency_counts.end());
+    add_latency(sample, {}, sample.served_count - std::min(sample.served_count, timed_count));
+    samples.push_back(std::move(sample));
+  }
+  return samples;
+}
+
+void TenantMeter::select_sampled_tenants(const std::vector<TenantId>& tenants) {
+  std::erase_if(samples_, [&](const OperationSample& sample) {
+    return std::ranges::count(tenants, sample.tenant) == 0;
+  });
+  for (const TenantId tenant : tenants) {
+    if (std::ranges::count(samples_, tenant, &OperationSample::tenant) == 0)
+      samples_.push_back({tenant});
+  }
+}
+
 // Resets the counts, and removes the meters of idle tenants.
 ReportUsageRequest TenantMeter::take_report(Duration duration) {
   const Instant now = context_.runtime.get_time();
@@ -170,7 +210,8 @@ ReportUsageRequest TenantMeter::take_report(Duration duration) {
   const auto to_rate = [frequency = 1 / to_seconds(duration)](auto count) {
     return static_cast<double>(count) * frequency;
   };
-  ReportUsageRequest report{.node = context_.node.id, .kind = kind_, .duration = duration};
+  ReportUsageRequest report{
+      .node = context_.node.id, .kind = kind_, .duration = duration, .samples = take_samples()};
   std::vector<TenantUsage> unlimited;
   unlimited.reserve(meters_.size());
   for (auto& [tenant, meter] : meters_) {
@@ -205,6 +246,7 @@ void TenantMeter::apply_limits(ReportUsageReply reply) {
     set_allowance(tenant, meter, shares[tenant]);
   }
   lagging_teams_ = std::move(reply.lagging_teams);
+  select_sampled_tenants(reply.sampled_tenants);
 }
 
 }  // namespace cirrus

@@ -41,6 +41,13 @@ class TenantMeter {
     }
   }
 
+  // Records the time of a served operation in the role, if an administrator samples the tenant. One
+  // without a record counts as answered at once. `wait` is part of `latency`.
+  void sample_operation(TenantId tenant, Duration latency, Duration wait,
+                        bool is_conflict = false) {
+    if (!samples_.empty()) add_to_sample(tenant, latency, wait, is_conflict);
+  }
+
   void prefetch(TenantId tenant) const {
     if (const auto meter = meters_.find(tenant); meter != meters_.end())
       __builtin_prefetch(&meter->second.share);
@@ -90,11 +97,15 @@ class TenantMeter {
   void report_writes();
   Task<> confirm_writes();
   ReportUsageRequest take_report(Duration duration);
+  void add_to_sample(TenantId tenant, Duration latency, Duration wait, bool is_conflict);
+  std::vector<OperationSample> take_samples();
+  void select_sampled_tenants(const std::vector<TenantId>& tenants);
   void apply_limits(ReportUsageReply reply);
 
   RoleContext context_;
   OperationKind kind_;
   HashMap<TenantId, Meter> meters_;
+  std::vector<OperationSample> samples_;  // Since the last report. Their counts are in meters_.
   WriteTally writes_;
   std::vector<TeamId> lagging_teams_;
   MetadataVersion metadata_version_ = 0;  // Of the quotas in meters_.

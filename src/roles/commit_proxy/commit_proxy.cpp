@@ -27,6 +27,8 @@ struct OpenCommit {
   TenantId tenant = 0;
   size_t work_bytes = 0;
   size_t mutation_bytes = 0;
+  Instant queue_time;
+  Instant submit_time;
 };
 
 // Feeds the queued commits and the session to a ProxyState, and sends its output.
@@ -162,7 +164,8 @@ class CommitProxy final : public Role {
       const CommitRequest& request = transaction->request;
       open_commits_.try_emplace(++last_request_id_, std::move(transaction->responder),
                                 request.tenant, transaction->work_bytes,
-                                request.mutations.get_byte_size());
+                                request.mutations.get_byte_size(), transaction->queue_time,
+                                get_time());
       commits.push_back({last_request_id_, std::move(transaction->request), transaction->summary});
     }
     context_.transport.send(layout_.roles.sequencer.get_endpoint(),
@@ -213,10 +216,13 @@ class CommitProxy final : public Role {
     for (const RequestId id : output.freed_requests) release_request_memory(open_commits_.at(id));
     for (const auto& [id, result] : output.answers) {
       const auto position = open_commits_.find(id);
-      auto& [responder, tenant, work, byte_count] = position->second;
+      auto& [responder, tenant, work, byte_count, queue_time, submit_time] = position->second;
       responder.send_result(result);
       if (result.is_ok() || result.has_error(ErrorCode::not_committed)) {
         queue_.get_meter().count_served_operation(tenant, work, byte_count);
+        queue_.get_meter().sample_operation(tenant, get_time() - queue_time,
+                                            submit_time - queue_time,
+                                            !result.is_ok() || result->is_early_conflict);
       }
       open_commits_.erase(position);
     }

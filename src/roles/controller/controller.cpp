@@ -6,6 +6,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "cluster/audit/cluster_changes.h"
 #include "cluster/link_service.h"
 #include "cluster/placement_policy.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
@@ -62,9 +63,11 @@ class Controller final : public ControllerRole {
     service_.add_handler(this, &Controller::handle_list_shards);
     service_.add_handler(this, &Controller::handle_get_status);
     service_.add_handler(&stop_advisor_, &StopAdvisor::handle_check_stop);
-    service_.add_handler(this, &Controller::handle_configure);
+    audited_handlers_.add_handler(service_, this, &Controller::handle_configure,
+                                  describe_configuration);
     service_.add_handler(this, &Controller::handle_plan_recovery);
-    service_.add_handler(this, &Controller::handle_accept_recovery_plan);
+    audited_handlers_.add_handler(service_, this, &Controller::handle_accept_recovery_plan,
+                                  describe_plan_acceptance);
     tasks_.spawn(run_clock());
     tasks_.spawn(run_generations());
   }
@@ -421,6 +424,7 @@ class Controller final : public ControllerRole {
   uint32_t stalled_generation_count_ = 0;       // Consecutive ones that committed nothing.
   bool has_last_generation_committed_ = false;  // Of this term.
 
+  AuditedHandlers audited_handlers_{context_.runtime};
   rpc::Service service_;
   TaskGroup tasks_;
 };

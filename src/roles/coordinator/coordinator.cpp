@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "cluster/audit/cluster_changes.h"
 #include "cluster/disaster_recovery/lost_coordinators.h"
 #include "cluster/register/register_client.h"
 #include "cluster/register/register_quorum.h"
@@ -30,7 +31,8 @@ class CoordinatorRole final : public Coordinator {
         tasks_(context.runtime.get_scheduler()) {
     register_.add_handlers(service_);
     election_.add_handlers(service_);
-    service_.add_handler(this, &CoordinatorRole::handle_create_cluster);
+    audited_handlers_.add_handler(service_, this, &CoordinatorRole::handle_create_cluster,
+                                  describe_creation);
     service_.add_handler(this, &CoordinatorRole::handle_force_coordinators);
     service_.add_handler(this, &CoordinatorRole::handle_find_lost_coordinators);
     update_membership();
@@ -104,8 +106,10 @@ class CoordinatorRole final : public Coordinator {
 
     context_.runtime.log(Severity::warning, "coordinators_forced", "an operator names {} nodes",
                          request.new_coordinators.size());
+    const AuditedRequest audit(context_.runtime, responder, describe_forced_coordinators(request));
     const Status status = co_await force_coordinators(context_.transport, request.old_coordinators,
                                                       request.new_coordinators);
+    audit.log_outcome(status);
     if (!status.is_ok()) co_return responder.fail(status.get_error());
     const RegisterSurvey survey =
         co_await survey_register(context_.transport, request.new_coordinators, SurveyExtent::all);
@@ -190,6 +194,7 @@ class CoordinatorRole final : public Coordinator {
   // Those of the newest known membership; the last one is the committed set.
   std::vector<VoterSet> voter_sets_;
   Condition voter_sets_changed_;
+  AuditedHandlers audited_handlers_{context_.runtime};
   rpc::Service service_;
   TaskGroup tasks_;
 };

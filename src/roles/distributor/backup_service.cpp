@@ -1,5 +1,6 @@
 #include "roles/distributor/backup_service.h"
 
+#include "roles/distributor/change_describer.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/restore_changes.h"
 #include "roles/distributor/tenant_changes.h"
@@ -19,15 +20,18 @@ BackupService::BackupService(RoleContext context, MetadataEditor& editor)
 }
 
 void BackupService::add_handlers(rpc::Service& service) {
+  const ChangeDescriber describer(context_.metadata.get_metadata());
   service.add_handler(this, &BackupService::handle_get_status);
-  service.add_handler(this, &BackupService::handle_relay_configuration);
-  service.add_handler(this, &BackupService::handle_copy_tenant);
-  service.add_handler(this, &BackupService::handle_change_lock);
-  service.add_handler(this, &BackupService::handle_purge_tenants);
-  service.add_handler(this, &BackupService::handle_begin_restore);
+  service.add_handler(this, &BackupService::handle_sample_tenant);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_relay_configuration,
+                                describer);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_copy_tenant, describer);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_change_lock, describer);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_purge_tenants, describer);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_begin_restore, describer);
   service.add_handler(this, &BackupService::handle_renew_restore);
-  service.add_handler(this, &BackupService::handle_publish_restore);
-  service.add_handler(this, &BackupService::handle_abort_restore);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_publish_restore, describer);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_abort_restore, describer);
 }
 
 Task<Status> BackupService::synchronize_metadata() {
@@ -61,6 +65,14 @@ Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest 
   CIRRUS_CO_RETURN_IF_ERROR(progress);
   status.progress = *std::move(progress);
   co_return status;
+}
+
+// A client does not know the rate limiter.
+Task<Result<TenantSample>> BackupService::handle_sample_tenant(SampleTenantRequest request) {
+  const std::optional<RoleInstance> rate_limiter = context_.views.get()->rate_limiter;
+  if (!rate_limiter.has_value())
+    co_return make_error(ErrorCode::unavailable, "no rate limiter runs");
+  co_return co_await context_.transport.call(rate_limiter->get_endpoint(), request);
 }
 
 Task<Result<rpc::Empty>> BackupService::handle_relay_configuration(

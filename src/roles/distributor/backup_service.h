@@ -3,7 +3,9 @@
 #include <map>
 
 #include "backup/tenant_copy_messages.h"
+#include "cluster/audit/audit_log.h"
 #include "protocol/backup_messages.h"
+#include "protocol/tenant_sample_messages.h"
 #include "roles/distributor/metadata_editor.h"
 #include "rpc/service.h"
 
@@ -19,6 +21,7 @@ class BackupService {
 
  private:
   Task<Result<BackupStatus>> handle_get_status(BackupStatusRequest request);
+  Task<Result<TenantSample>> handle_sample_tenant(SampleTenantRequest request);
   Task<Result<rpc::Empty>> handle_relay_configuration(RelayConfigurationRequest relay);
   Task<Result<backup::TenantCopyStep>> handle_copy_tenant(backup::CopyTenantRequest request);
   Task<Result<rpc::Empty>> handle_change_lock(ChangeTenantLockRequest request);
@@ -38,6 +41,7 @@ class BackupService {
   MetadataEditor& editor_;
   // A new distributor gives each restore a full lease.
   std::map<RestoreId, Instant> renewal_times_;
+  AuditedHandlers audited_handlers_{context_.runtime};
   TaskGroup tasks_;
 };
 

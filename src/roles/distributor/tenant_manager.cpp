@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
+#include "roles/distributor/change_describer.h"
 #include "roles/distributor/feed_changes.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/storage_queries.h"
@@ -25,10 +26,11 @@ TenantManager::TenantManager(RoleContext context, MetadataEditor& editor,
 }
 
 void TenantManager::add_handlers(rpc::Service& service) {
+  const ChangeDescriber describer(context_.metadata.get_metadata());
   service.add_handler(this, &TenantManager::handle_list);
-  service.add_handler(this, &TenantManager::handle_change);
-  service.add_handler(this, &TenantManager::handle_set_quota);
-  service.add_handler(this, &TenantManager::handle_change_feed);
+  audited_handlers_.add_handler(service, this, &TenantManager::handle_change, describer);
+  audited_handlers_.add_handler(service, this, &TenantManager::handle_set_quota, describer);
+  audited_handlers_.add_handler(service, this, &TenantManager::handle_change_feed, describer);
   service.add_handler(this, &TenantManager::handle_cancel);
 }
 

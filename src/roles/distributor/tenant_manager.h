@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/audit/audit_log.h"
 #include "protocol/feed_messages.h"
 #include "roles/distributor/metadata_editor.h"
 #include "rpc/service.h"
@@ -56,6 +57,7 @@ class TenantManager {
   // No quota has changed after this version, unless the count of foreign deltas has.
   MetadataVersion last_quota_version_ = 0;
   int64_t checked_foreign_delta_count_ = 0;
+  AuditedHandlers audited_handlers_{context_.runtime};
   TaskGroup tasks_;
 };
 

@@ -1,8 +1,15 @@
 #include "roles/rate_limiter/rate_limiter.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <list>
+
 #include "base/keep_largest.h"
+#include "cluster/quotas/latency_buckets.h"
 #include "protocol/resolver_messages.h"
 #include "protocol/sequencer_messages.h"
+#include "protocol/tenant_sample_messages.h"
+#include "roles/rate_limiter/refusal_reasons.h"
 #include "roles/rate_limiter/team_lag.h"
 #include "roles/rate_limiter/usage_history.h"
 #include "roles/rate_limiter/usage_table.h"
@@ -15,6 +22,14 @@ namespace {
 constexpr Duration kRequestTimeout = 500ms;
 constexpr Duration kReportLifetime = 1s;
 constexpr size_t kDescribedRangeCount = 10;
+constexpr size_t kMaxRunningSampleCount = 64;
+// A role learns of a sample from the reply to its next report, and measures from then on.
+constexpr Duration kSampleStartDelay = 450ms;
+
+struct RunningSample {
+  TenantId tenant = 0;
+  TenantSample sample;
+};
 
 class RateLimiter final : public Role {
  public:
@@ -26,6 +41,7 @@ class RateLimiter final : public Role {
         service_(context.transport, service) {
     service_.add_handler(this, &RateLimiter::handle_report_usage);
     service_.add_handler(this, &RateLimiter::handle_describe_load);
+    service_.add_handler(this, &RateLimiter::handle_sample_tenant);
     tasks_.spawn(poll_teams());
   }
 
@@ -42,6 +58,12 @@ class RateLimiter final : public Role {
     ReportUsageReply reply;
     if (request.kind == OperationKind::commit) {
       for (const auto& [team, lag] : lagging_teams_) reply.lagging_teams.push_back(team);
+    }
+    for (auto& [tenant, sample] : running_samples_) {
+      reply.sampled_tenants.push_back(tenant);
+      const auto part = std::ranges::find(request.samples, tenant, &OperationSample::tenant);
+      if (part == request.samples.end()) continue;
+      merge_samples(request.kind == OperationKind::read ? sample.reads : sample.commits, *part);
     }
     history_.record_report(request, context_.runtime.get_time());
     reply.allowances =
@@ -75,19 +97,40 @@ class RateLimiter final : public Role {
 
   Task<Result<DescribeLoadReply>> handle_describe_load(DescribeLoadRequest request) {
     DescribeLoadReply reply;
-    reply.hottest_ranges = co_await fetch_hottest_ranges();
-    for (const auto& [team, lag] : lagging_teams_) {
-      reply.throttling_reasons.push_back(
-          fmt::format("storage team {} lags by {:.2f} s; its heaviest writers wait for it", team,
-                      to_seconds(lag)));
-    }
+    reply.hottest_ranges = co_await fetch_hottest_ranges({});
+    describe_team_lags(lagging_teams_, get_metadata(), {}, reply.throttling_reasons);
     history_.describe_tenants(get_metadata(), request.window, context_.runtime.get_time(), reply);
     usage_.describe_refusals(get_metadata(), reply.throttling_reasons);
-    describe_refused_growth(reply.throttling_reasons);
+    describe_refused_growth(*context_.views.get(), get_metadata(), {}, reply.throttling_reasons);
     co_return reply;
   }
 
-  Task<std::vector<HotRange>> fetch_hottest_ranges() {
+  Task<Result<TenantSample>> handle_sample_tenant(SampleTenantRequest request) {
+    if (request.duration < SampleTenantRequest::kMinDuration ||
+        request.duration > SampleTenantRequest::kMaxDuration) {
+      co_return make_error(ErrorCode::invalid_argument, "duration {} s is not from {} to {} s",
+                           to_seconds(request.duration),
+                           to_seconds(SampleTenantRequest::kMinDuration),
+                           to_seconds(SampleTenantRequest::kMaxDuration));
+    }
+    if (running_samples_.size() == kMaxRunningSampleCount) {
+      co_return make_error(ErrorCode::server_overloaded, "{} tenants are being sampled",
+                           running_samples_.size());
+    }
+    const auto running = running_samples_.insert(running_samples_.end(), {request.tenant});
+    const absl::Cleanup end_sample = [&] { running_samples_.erase(running); };
+    co_await sleep_for(kSampleStartDelay);
+    running->sample = {request.duration};
+    co_await sleep_for(request.duration);
+    TenantSample sample = running->sample;
+    sample.hottest_ranges = co_await fetch_hottest_ranges(request.tenant);
+    describe_team_lags(lagging_teams_, get_metadata(), request.tenant, sample.throttling_reasons);
+    describe_refused_growth(*context_.views.get(), get_metadata(), request.tenant,
+                            sample.throttling_reasons);
+    co_return sample;
+  }
+
+  Task<std::vector<HotRange>> fetch_hottest_ranges(std::optional<TenantId> only_tenant) {
     std::vector<rpc::Call<ResolverLoadReply>> calls;
     for (const RoleInstance& resolver : context_.views.get()->transaction_roles.resolvers) {
       calls.push_back(context_.transport.call(resolver.get_endpoint(), ResolverLoadRequest{}));
@@ -97,6 +140,7 @@ class RateLimiter final : public Role {
       const Result<ResolverLoadReply> load = co_await call.get_result(kRequestTimeout);
       if (!load.is_ok()) continue;
       for (const ConflictRate& rate : load->conflict_rates) {
+        if (only_tenant.value_or(rate.tenant) != rate.tenant) continue;
         const TenantInfo* tenant = get_metadata().find_tenant(rate.tenant);
         if (tenant != nullptr) ranges.push_back({tenant->name, rate.range, rate.per_second});
       }
@@ -105,34 +149,13 @@ class RateLimiter final : public Role {
     co_return ranges;
   }
 
-  void describe_refused_growth(std::vector<std::string>& reasons) const {
-    if (context_.views.get()->is_log_space_low) {
-      reasons.emplace_back("a log's disk is almost full; only clears commit");
-    }
-    for (const auto& [id, team] : get_metadata().get_teams()) {
-      for (const GrowthRestriction& restriction : team.restrictions) {
-        const TenantInfo* tenant = get_metadata().find_tenant(restriction.tenant);
-        if (tenant == nullptr) continue;
-        reasons.push_back(
-            fmt::format("tenant \"{}\" has almost filled storage team {}; only its clears commit",
-                        escape_bytes(tenant->name), id));
-      }
-      if (!team.is_full) continue;
-      reasons.push_back(fmt::format("storage team {} is almost full; only clears commit", id));
-    }
-    for (const auto& [name, id] : get_metadata().get_restricted_tenants()) {
-      if (!get_metadata().find_tenant(id)->is_over_storage_quota) continue;
-      reasons.push_back(fmt::format("tenant \"{}\" exceeds its storage quota; only clears commit",
-                                    escape_bytes(name)));
-    }
-  }
-
   RoleContext context_;
   RateLimiterOptions options_;
   rpc::ServiceId service_id_;
   UsageTable usage_;
   UsageHistory history_;
   TeamLags lagging_teams_;
+  std::list<RunningSample> running_samples_;
   TaskGroup tasks_;
   rpc::Service service_;
 };

@@ -202,6 +202,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
                                      Slot /*slot*/) {
   const TenantId tenant = request.context.tenant;
   const ReadPoint point = get_read_point(request.context);
+  const Instant start_time = get_time();
   Status status = co_await wait_for_version(point);
   if (!accept(status, responder)) co_return;
   const Instant load_start_time = get_time();
@@ -218,8 +219,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
     }
     if (!accept(status, responder)) co_return;
   }
-  loads_.record_duration(get_time() - load_start_time);
-  state_.transfers.record_read_delay(get_time() - load_start_time);
+  record_delayed_read(tenant, start_time, load_start_time);
 }
 
 void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& responder) {
@@ -259,6 +259,7 @@ void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& res
 
 Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRangeReply reply,
                                      RangeResponder responder, Slot /*slot*/) {
+  const Instant start_time = get_time();
   Status status = co_await wait_for_version(scan.point);
   if (!accept(status, responder)) co_return;
   const Instant load_start_time = get_time();
@@ -268,8 +269,7 @@ Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRan
   if (!accept(status, responder)) co_return;
   const auto append_row = append_rows_to(reply);
   status = co_await reader_.scan(scan, append_row);
-  loads_.record_duration(get_time() - load_start_time);
-  state_.transfers.record_read_delay(get_time() - load_start_time);
+  record_delayed_read(context.tenant, start_time, load_start_time);
   if (accept(status, responder)) send_rows(scan, reply, responder);
 }
 
@@ -430,6 +430,14 @@ std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant,
   handle.fail(make_error(ErrorCode::server_overloaded, "the storage node has {} pending reads",
                          get_pending_read_count()));
   return std::nullopt;
+}
+
+void ReadService::record_delayed_read(TenantId tenant, Instant start_time,
+                                      Instant load_start_time) {
+  const Instant now = get_time();
+  loads_.record_duration(now - load_start_time);
+  state_.transfers.record_read_delay(now - load_start_time);
+  meter_.sample_operation(tenant, now - start_time, load_start_time - start_time);
 }
 
 void ReadService::record_read(BytesView key, size_t row_count, size_t byte_count) {

@@ -74,6 +74,7 @@ class ReadService {
   // of `held_bytes`.
   std::optional<Slot> acquire_read_slot(TenantId tenant, size_t held_bytes,
                                         rpc::ReplyHandle& handle);
+  void record_delayed_read(TenantId tenant, Instant start_time, Instant load_start_time);
   void record_read(BytesView key, size_t row_count, size_t byte_count);
 
   ReplicaState& state_;
