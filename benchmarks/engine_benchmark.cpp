@@ -1,6 +1,6 @@
 // The CPU cost of a storage engine on rows like those of tenant-mix. The CPU column covers all
 // threads, so it includes compaction. The files go to TMPDIR, which must be a disk for the cold
-// reads. ENGINE=native selects the native engine instead of RocksDB.
+// reads. ENGINE=rocksdb selects RocksDB instead of the native engine.
 
 #include <benchmark/benchmark.h>
 #include <linux/aio_abi.h>
@@ -57,8 +57,8 @@ uint64_t get_directory_bytes(const std::string& path) {
 
 std::shared_ptr<Engine> open_engine(FileSystem& file_system, const EngineOptions& options) {
   const char* name = std::getenv("ENGINE");
-  const bool is_native = name != nullptr && name == std::string_view("native");
-  return *(is_native ? open_native_engine : open_rocksdb_engine)(file_system, options);
+  const bool is_rocksdb = name != nullptr && name == std::string_view("rocksdb");
+  return *(is_rocksdb ? open_rocksdb_engine : open_native_engine)(file_system, options);
 }
 
 uint64_t read_io_counter(std::string_view name) {

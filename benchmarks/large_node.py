@@ -67,7 +67,7 @@ class Node:
             yield
 
     def list_tables(self) -> list[Path]:
-        return list(self.data_directory.glob("storage/engine-*/*.sst"))
+        return list(self.data_directory.glob("storage/engine-*/*.table"))
 
     def count_table_bytes(self) -> int:
         byte_count = 0

@@ -16,11 +16,13 @@ A directory with neither is `data_corrupt` before an engine touches it, and so i
 `--storage-engine` therefore decides only for a copy that starts empty: a member of a new team, and the readable rows of a damaged
 copy. A rebuild copies files, so it has the format of its source. Wiping a node does not convert it.
 
-## Why RocksDB is still the default
+## The native engine as the default
 
-The native engine is to cut the CPU time of reads that miss the memory. A default needs the engine contract, the model test, the
+The native engine cuts the CPU time of reads that miss the memory. A default needs the engine contract, the model test, the
 fuzzer, 20,000 fresh seeds, the process checkers, a node with 40 GB, and no operation that is over 10% slower than with RocksDB.
-Turn it on to measure it, on data that has another copy.
+
+Seeds cost the same with it as with the model engine (97 and 91 CPU seconds for 48 seeds; RocksDB 135), so three quarters of them run it.
+Five unit tests depend on the timing of RocksDB's compactions and files, and stay on RocksDB: `InterruptedRebuild.*` and `DamageVoidsThePlanBeforeTheLogsAreGivenUp`.
 
 ## Testing the contract
 

@@ -100,5 +100,6 @@ two copies of their manifest.
 - Each commit writes the whole manifest. If the data exceeds 4,096 full batches, or batches are tiny, a log with checkpoints would be cheaper.
 - Moves and restores still copy rows, not tables. Slices would let a receiver adopt a source's tables unchanged.
 - A damaged directory of one table keeps the whole engine from opening.
-- `EngineContract.FlippedBitInTheTailOfAFileNeverAborts/native` failed with 2 of 12 values of `--gtest_random_seed`, because no flip made the opening fail. We infer that its one batch
-  left no table; a flip in one copy of the manifest is harmless.
+
+`EngineContract.FlippedBitInTheTailOfAFileNeverAborts/native` failed with `--gtest_random_seed` 4 and 5, because no flip made the opening fail. The test was wrong: with those
+seeds its one batch leaves no row, so the directory has only the two manifests, and a flip in one of them is harmless. It now writes 20 rows.

@@ -44,7 +44,7 @@ struct ServerOptions {
   // memory. It is off because it has not passed the 20,000 seeds and the 40 GB run that a default
   // requires. Turn it on to measure it, on data that has another copy. See
   // journal/engine-selection.md.
-  std::string storage_engine = "rocksdb";
+  std::string storage_engine = "native";
   Severity log_level = Severity::info;
   bool is_insecure = false;
 };
@@ -240,7 +240,7 @@ void add_server_command(CommandSet& commands) {
       ->type_name("SIZE");
   command
       .add_option("--storage-engine", options->storage_engine,
-                  "The engine of new copies: rocksdb (default), or the experimental native")
+                  "The engine of new copies: native (default) or rocksdb")
       ->envname("CIRRUSKV_STORAGE_ENGINE")
       ->check(CLI::IsMember({"rocksdb", "native"}));
   const std::map<std::string, Severity> levels{{"debug", Severity::debug},

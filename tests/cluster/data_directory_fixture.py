@@ -76,7 +76,8 @@ def count_nodes_with_value(directory, pattern, prefix):
 
 
 def count_engines_with_value(directory, prefix):
-    return count_nodes_with_value(directory, "storage/engine-*/*.sst", prefix)
+    patterns = ("storage/engine-*/*.sst", "storage/engine-*/*.table")
+    return sum(count_nodes_with_value(directory, pattern, prefix) for pattern in patterns)
 
 
 def count_logs_with_value(directory, prefix):
@@ -84,7 +85,7 @@ def count_logs_with_value(directory, prefix):
 
 
 def check_value_locations(directory):
-    """Asserts that each node has one set of values only in RocksDB, and one only in a log."""
+    """Asserts that each node has one set of values only in its engine, and one only in a log."""
     assert count_engines_with_value(directory, ENGINE_PREFIX) == REPLICA_COUNT
     assert count_logs_with_value(directory, ENGINE_PREFIX) == 0
     assert count_engines_with_value(directory, LOG_PREFIX) == 0
@@ -100,7 +101,7 @@ def write_data_directories(cluster):
     )
     commit_in_each_tenant(cluster, make_engine_statements)
 
-    # After a restart, the first generation's logs are deleted once RocksDB has their data.
+    # After a restart, the first generation's logs are deleted once the engines have their data.
     cluster.stop()
     cluster.start()
     wait_until(

@@ -22,7 +22,7 @@ def wait_until_persisted(cluster):
 
     def has_marker(name):
         with contextlib.suppress(FileNotFoundError):
-            tables = (cluster.directory / name).rglob("*.sst")
+            tables = (cluster.directory / name).rglob("*.table")
             return any(marker.encode() in table.read_bytes() for table in tables)
 
     names = cluster.find_nodes("storage")

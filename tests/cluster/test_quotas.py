@@ -52,7 +52,7 @@ def test_tenant_that_is_emptied_over_its_storage_quota_can_grow_again(small_clus
         return json.loads(small_cluster.run("tenant", "list", "--json", "--sizes").stdout)[1]
 
     def count_persisted_replicas():
-        tables = small_cluster.directory.rglob("*.sst")
+        tables = small_cluster.directory.rglob("*.table")
         with contextlib.suppress(FileNotFoundError):
             return len({table.parent for table in tables if table.stat().st_size > 200_000})
         return 0

@@ -39,7 +39,7 @@ def rebuild_node(cluster, name):
 
 
 def test_native_copies_survive_kills_and_a_rebuild_under_load(make_cluster):
-    cluster = make_cluster(*LAYOUT, "--", "--storage-engine", "native", "--memory", "256MiB")
+    cluster = make_cluster(*LAYOUT, "--", "--memory", "256MiB")
     cluster.wait_until_healthy()
     names = cluster.find_nodes("storage")
     bench = cluster.spawn("bench", *UNTIL_INTERRUPTED, "--keys", 100_000)

@@ -87,8 +87,8 @@ void randomize_some(Random& random, double probability, Options&... options) {
 EngineKind draw_engine(Random& random) {
   const double fraction = random.draw_fraction();
   if (fraction < 0.05) return EngineKind::rocksdb;
-  if (fraction < 0.10) return EngineKind::native;
-  return fraction < 0.12 ? EngineKind::mixed : EngineKind::model;
+  if (fraction < 0.10) return EngineKind::mixed;
+  return fraction < 0.25 ? EngineKind::model : EngineKind::native;
 }
 
 }  // namespace

@@ -80,10 +80,13 @@ class FullDisk : public ClusterFixture {
   size_t refusal_count = 0;
 };
 
-class FullRocksDbDisk : public FullDisk {
+class FullEngineDisk : public FullDisk, public testing::WithParamInterface<EngineKind> {
  protected:
-  FullRocksDbDisk() { engine = EngineKind::rocksdb; }
+  FullEngineDisk() { engine = GetParam(); }
 };
+
+INSTANTIATE_TEST_SUITE_P(Engines, FullEngineDisk,
+                         testing::Values(EngineKind::native, EngineKind::rocksdb));
 
 TEST_F(FullDisk, ReadsClearsAndRecoveryWorkWithoutFreeBytes) {
   ASSERT_TRUE(cluster->set_value("cleared", "value").is_ok());
@@ -337,7 +340,7 @@ TEST_F(UnconfirmedLogOnFullDisk, LogOnASlowDiskDoesNotReturnToTheFullOne) {
 }
 
 // Each round lets the restart get further, so every directory sync of it fails at some point.
-TEST_F(FullRocksDbDisk, LackOfSpaceAtADirectorySyncEndsNoNode) {
+TEST_P(FullEngineDisk, LackOfSpaceAtADirectorySyncEndsNoNode) {
   for (int success_count = 0; success_count < 20; ++success_count) {
     for (Process* node : cluster->get_nodes()) {
       node->get_device().is_full_at_directory_sync = [remaining_count = success_count]() mutable {

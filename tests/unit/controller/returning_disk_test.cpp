@@ -8,8 +8,9 @@ namespace {
 enum class DiskState : uint8_t { old, empty, truncated, bit_flipped };
 
 // A node of each stateful role returns with each kind of bad disk, on the production engine.
-class ReturningDisk : public ClusterFixture,
-                      public testing::WithParamInterface<std::tuple<RoleKind, DiskState>> {
+class ReturningDisk
+    : public ClusterFixture,
+      public testing::WithParamInterface<std::tuple<RoleKind, DiskState, EngineKind>> {
  protected:
   // Damages every file but the node's identity, without which the disk counts as empty.
   static void damage_files(Process& node, DiskState state) {
@@ -26,8 +27,8 @@ class ReturningDisk : public ClusterFixture,
 };
 
 TEST_P(ReturningDisk, LosesNoCommitAndIsRepaired) {
-  const auto [role, state] = GetParam();
-  ClusterOptions options{.engine = EngineKind::rocksdb};
+  const auto [role, state, engine] = GetParam();
+  ClusterOptions options{.engine = engine};
   options.roles.storage->persist_interval = 1s;
   options.roles.storage->scrub_interval = 5s;
   start_cluster(options);
@@ -55,7 +56,8 @@ INSTANTIATE_TEST_SUITE_P(
     Roles, ReturningDisk,
     testing::Combine(testing::Values(RoleKind::log, RoleKind::storage, RoleKind::coordinator),
                      testing::Values(DiskState::old, DiskState::empty, DiskState::truncated,
-                                     DiskState::bit_flipped)));
+                                     DiskState::bit_flipped),
+                     testing::Values(EngineKind::native, EngineKind::rocksdb)));
 
 }  // namespace
 }  // namespace cirrus::simulator

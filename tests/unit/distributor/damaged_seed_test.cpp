@@ -2,6 +2,7 @@
 
 #include "protocol/controller_messages.h"
 #include "protocol/shard_messages.h"
+#include "roles/storage/engine_selection.h"
 #include "unit/distributor/forced_recovery_fixture.h"
 #include "unit/quarantined_files.h"
 
@@ -19,7 +20,7 @@ class DamagedSeed : public ForcedRecovery {
 
   void SetUp() override {
     ClusterOptions options = make_cluster_options(3);
-    options.engine = EngineKind::rocksdb;
+    options.engine = EngineKind::native;
     adjust_options(options);
     cluster.emplace(1, options);
     names.emplace_back("other");
@@ -42,7 +43,7 @@ class DamagedSeed : public ForcedRecovery {
     SimulatedFileSystem file_system(node.get_device());
     size_t file_count = 0;
     for (const std::string& path : node.get_device().image.list_files()) {
-      if (!path.ends_with(".sst")) continue;
+      if (!is_engine_table_path(path)) continue;
       const auto file = *file_system.open_file(path, OpenMode::existing);
       const size_t offset = file->read(0, kMebibyte)->find(pattern);
       if (offset != Bytes::npos && file->write(offset, "damaged!").is_ok()) ++file_count;
@@ -203,20 +204,6 @@ TEST_F(DamagedSeed, SoleCopyServesItsReadableRowsOnceTheLossIsAccepted) {
   expect_loss_of_damaged_blocks({50}, "old");
 }
 
-// The flush that makes the source durable starts a compaction, which finds the damage.
-TEST_F(DamagedSeed, DamageVoidsThePlanBeforeTheLogsAreGivenUp) {
-  const GenerationId generation = cluster->inspect().view->get_generation().id;
-  damage_sole_copy();
-  accept_plan_without_logs();
-  run_for(60s);
-  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, true));
-  EXPECT_EQ(plan.generation, generation);
-  EXPECT_EQ(plan.state, PlanState::planned);
-  accept_losses();
-  EXPECT_EQ(read_values(), make_values("old"));
-  EXPECT_LE(find_missing_rows().size(), 5);
-}
-
 TEST_F(DamagedSeed, SoleCopyIsUsableAfterARestart) {
   salvage_sole_copy();
   members[0]->crash();
@@ -264,6 +251,31 @@ TEST_F(DamagedSeed, CopiesWithDisjointDamageSupplyAllRows) {
   }
   EXPECT_EQ(find_missing_rows(), std::set<size_t>());
   expect_full_service();
+}
+
+class DamagedRocksDbSeed : public DamagedSeed {
+ protected:
+  void adjust_options(ClusterOptions& options) override { options.engine = EngineKind::rocksdb; }
+};
+
+TEST_F(DamagedRocksDbSeed, SoleCopyServesItsReadableRowsOnceTheLossIsAccepted) {
+  salvage_sole_copy();
+  expect_suspension();
+  expect_loss_of_damaged_blocks({50}, "old");
+}
+
+// The flush that makes the source durable starts a compaction, which finds the damage.
+TEST_F(DamagedRocksDbSeed, DamageVoidsThePlanBeforeTheLogsAreGivenUp) {
+  const GenerationId generation = cluster->inspect().view->get_generation().id;
+  damage_sole_copy();
+  accept_plan_without_logs();
+  run_for(60s);
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, true));
+  EXPECT_EQ(plan.generation, generation);
+  EXPECT_EQ(plan.state, PlanState::planned);
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
+  EXPECT_LE(find_missing_rows().size(), 5);
 }
 
 // The rows are damaged before the logs are lost, and no read has found that.

@@ -6,7 +6,7 @@
 namespace cirrus::storage {
 namespace {
 
-class DamagedTeam : public StorageFixture {
+class DamagedTeam : public StorageFixture, public testing::WithParamInterface<EngineFormat> {
  protected:
   static constexpr size_t kRowCount = 100;
 
@@ -14,7 +14,7 @@ class DamagedTeam : public StorageFixture {
   static Bytes make_value(size_t row_index) { return Random(row_index).draw_bytes(4000); }
 
   void SetUp() override {
-    open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    open_engine_ = simulator::make_simulated_opener(GetParam(), 1);
     options_.persist_interval = 1h;  // Idle batches would start compactions.
     start_cluster();
     for (size_t index = 0; index < kRowCount; ++index) set(make_key(index), make_value(index));
@@ -70,12 +70,15 @@ class DamagedTeam : public StorageFixture {
   }
 };
 
-TEST_F(DamagedTeam, ServesAgainAfterALongOutageOfReads) {
+INSTANTIATE_TEST_SUITE_P(Engines, DamagedTeam,
+                         testing::Values(EngineFormat::native, EngineFormat::rocksdb));
+
+TEST_P(DamagedTeam, ServesAgainAfterALongOutageOfReads) {
   for (const size_t index : {0, 1}) {
     empty_cache(index);
     nodes_[index].process->get_device().choose_read_fault = [](const std::string& path) {
-      return path.ends_with(".sst") ? simulator::ReadFault::flipped_bit
-                                    : simulator::ReadFault::none;
+      return is_engine_table_path(path) ? simulator::ReadFault::flipped_bit
+                                        : simulator::ReadFault::none;
     };
   }
   for (const size_t index : {0, 1}) get(index, make_key(50));
@@ -91,7 +94,7 @@ TEST_F(DamagedTeam, ServesAgainAfterALongOutageOfReads) {
   }
 }
 
-TEST_F(DamagedTeam, MembersRepairDisjointDamageFromEachOther) {
+TEST_P(DamagedTeam, MembersRepairDisjointDamageFromEachOther) {
   damage_members({{{0, 50, 70}, {30, 60}}});
   write(MutationType::append_if_fits, make_key(50), "+");
   world_.run_for(60s);
@@ -104,7 +107,7 @@ TEST_F(DamagedTeam, MembersRepairDisjointDamageFromEachOther) {
 }
 
 // Node 1 has the only intact row 30, and no space for a second copy until node 0 is open.
-TEST_F(DamagedTeam, IncompleteCheckpointDoesNotReplaceTheLastCopyOfARow) {
+TEST_P(DamagedTeam, IncompleteCheckpointDoesNotReplaceTheLastCopyOfARow) {
   damage_members({{{30}, {60}}});
   simulator::DiskDevice& device = nodes_[1].process->get_device();
   device.capacity_bytes = device.image.get_used_bytes() + 100 * kKibibyte;
@@ -117,7 +120,7 @@ TEST_F(DamagedTeam, IncompleteCheckpointDoesNotReplaceTheLastCopyOfARow) {
   for (const size_t index : {0, 1}) EXPECT_EQ(count_intact_rows(index), kRowCount);
 }
 
-TEST_F(DamagedTeam, CopiesStayUnchangedWhileARowIsUnreadableOnAllMembers) {
+TEST_P(DamagedTeam, CopiesStayUnchangedWhileARowIsUnreadableOnAllMembers) {
   damage_members({{{30}, {30}}});
   world_.run_for(2min);
   for (const size_t index : {0, 1}) EXPECT_EQ(count_quarantined_directories(index), 0);

@@ -354,7 +354,7 @@ TEST_F(LastFormerCopy, IsNotListedAfterItHasFailedToOpen) {
 class DamagedLastFormerCopy : public LastFormerCopy {
  protected:
   DamagedLastFormerCopy() {
-    open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    open_engine_ = simulator::make_simulated_native_opener(1);
     for (size_t index = 0; index < 100; ++index) {
       additional_rows_[fmt::format("b{:02}", index)] = Random(index).draw_bytes(4000);
     }
@@ -390,7 +390,7 @@ class DamagedStrandedSeed : public StorageFixture {
   static constexpr TeamId kSeededTeam = kOtherTeam + 1;
 
   void SetUp() override {
-    open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    open_engine_ = simulator::make_simulated_native_opener(1);
     start_cluster();
     set("a", "0");
     for (size_t index = 0; index < 100; ++index) {

@@ -5,11 +5,12 @@
 namespace cirrus::storage {
 namespace {
 
-// The parameter selects RocksDB instead of the model engine.
-class StorageRepair : public StorageFixture, public testing::WithParamInterface<bool> {
+// Without a format, the test runs the model engine.
+class StorageRepair : public StorageFixture,
+                      public testing::WithParamInterface<std::optional<EngineFormat>> {
  protected:
   void SetUp() override {
-    if (GetParam()) open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    if (GetParam()) open_engine_ = simulator::make_simulated_opener(*GetParam(), 1);
     options_.checkpoint_chunk_bytes = 512;
     start_cluster();
     set("a", "0");
@@ -302,7 +303,7 @@ TEST_P(StorageRepair, NoFreeByteCountEndsTheProcess) {
     world_.run_for(1s);
     ASSERT_FALSE(nodes_[0].process->get_exit_error().has_value());
   }
-  EXPECT_EQ(has_engine_stopped, GetParam());
+  EXPECT_EQ(has_engine_stopped, GetParam() == EngineFormat::rocksdb);
   device.capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
   empty_cache(0);
   EXPECT_EQ(scan(0), "a=0 b=1");
@@ -339,7 +340,9 @@ TEST_P(StorageRepair, CheckpointThatFindsNoSpaceIsCopiedLater) {
   EXPECT_EQ(scan(4), "a=0");
 }
 
-INSTANTIATE_TEST_SUITE_P(Engines, StorageRepair, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Engines, StorageRepair,
+                         testing::Values(std::nullopt, EngineFormat::rocksdb,
+                                         EngineFormat::native));
 
 class FailingEngine final : public simulator::ForwardingEngine {
  public:
@@ -407,7 +410,7 @@ using LongRebuild = StorageFixture;
 TEST_F(LongRebuild, LetsTheLogsBeTrimmedAndRepeatsFewFiles) {
   constexpr uint64_t kRowCount = 200;
   const auto make_value = [](uint64_t index) { return Random(index).draw_bytes(10'000); };
-  open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+  open_engine_ = simulator::make_simulated_native_opener(1);
   options_.memory_bytes = 512 * kKibibyte;
   options_.persist_interval = 30s;
   options_.checkpoint_chunk_bytes = 4 * kKibibyte;

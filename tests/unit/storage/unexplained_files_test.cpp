@@ -91,7 +91,7 @@ using InterruptedReplacement = StorageFixture;
 
 // The delays cover the steps of a transfer, of the switch to its engine, and of a deletion.
 TEST_F(InterruptedReplacement, QuarantinesNothing) {
-  open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+  open_engine_ = simulator::make_simulated_native_opener(1);
   start_cluster();
   simulator::Process& process = *nodes_[4].process;
   const auto interrupt_node = [&](Duration delay) {
