@@ -101,27 +101,39 @@ Error make_trimmed_error(std::string_view feed, BytesView position, std::string_
                     escape_bytes(feed), escape_bytes(position), get_version(position), cause);
 }
 
+// The newest version that a subscriber has seen if it continues at `begin`.
+Version get_seen_version(BytesView begin) {
+  const Version version = get_version(begin);
+  return begin <= make_position(make_versionstamp(version, 0), 0) ? version - 1 : version;
+}
+
 // Requires: `begin` is not empty.
 Status check_begin(const ClientView& view, std::string_view feed, const FeedState& state,
                    BytesView begin) {
   if (begin <= state.trimmed_position) {
-    const Version trimmed_version = get_version(state.trimmed_position);
-    return make_trimmed_error(
-        feed, begin,
-        trimmed_version == state.start_version
-            ? fmt::format("it starts after version {}", trimmed_version)
-            : fmt::format("it is trimmed through version {}", trimmed_version));
+    const Version version = get_version(state.trimmed_position);
+    const char* cause =
+        version == state.start_version ? "it starts after" : "it is trimmed through";
+    return make_trimmed_error(feed, begin, fmt::format("{} version {}", cause, version));
   }
-  // A subscriber that begins at the first position of a version has seen only earlier versions.
-  const bool is_first_position =
-      begin <= make_position(make_versionstamp(get_version(begin), 0), 0);
-  const Version seen_version = get_version(begin) - (is_first_position ? 1 : 0);
+  const Version seen_version = get_seen_version(begin);
   for (const VersionJump& jump : view.skipped_versions) {
     if (jump.from_version < seen_version && seen_version < jump.to_version) {
       return make_trimmed_error(feed, begin, "a recovery has lost that version");
     }
   }
   return {};
+}
+
+// A position above the read version may come from a later transaction. One above every committed
+// version comes from a history that a restore has lost, and would skip the next changes.
+Task<Status> check_begin_has_committed(Attempt& attempt, std::string_view feed, BytesView begin) {
+  const Future<Result<Version>> request =
+      attempt.get_context().read_versions.request_read_version();
+  const Result<Version>& version = co_await request;
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+  if (get_seen_version(begin) <= *version) co_return Status();
+  co_return make_trimmed_error(feed, begin, fmt::format("the cluster is at version {}", *version));
 }
 
 void add_prefix_conflict(Attempt& attempt, const FeedState& state) {
@@ -143,6 +155,10 @@ Task<Result<ChangePage>> read_changes(Attempt& attempt, std::string feed, KeyRan
     // The view that names the proxy of a read version lists every loss before that version.
     CIRRUS_CO_RETURN_IF_ERROR(check_begin(*attempt.get_context().follower.get_view(), feed,
                                           *rows->state, positions.begin));
+  }
+  if (!positions.is_empty() && get_seen_version(positions.begin) > *attempt.get_read_version()) {
+    const Status status = co_await check_begin_has_committed(attempt, feed, positions.begin);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   // Later commits only append, so they cannot change a full page.
   const bool is_final = rows->page.has_more && !options.is_reverse;
