@@ -51,6 +51,14 @@ def test_workloads_pass_their_checks(small_cluster, tmp_path):
     assert "final_list" in json.loads(history_path.read_text().splitlines()[-1])
 
 
+def test_change_feed_passes_its_checks_through_the_loss_of_a_node(cluster):
+    bench = start_long_run(cluster, ("--workload", "change-feed", "--clients", 50))
+    cluster.kill_nodes(cluster.find_nodes("commit_proxy")[0], cluster.find_nodes("storage")[0])
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert finish_bench(bench)["latency_ms"]["delivery"]["p50"] > 0
+
+
 def test_expensive_requests_have_the_expected_results(small_cluster):
     # Each client starts with another request, and the run ends only after all have finished.
     sizes = ("--keys", 8000, "--value-bytes", 10000, "--scan-rows", 1000, "--clients", 14)

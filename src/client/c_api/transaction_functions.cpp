@@ -265,9 +265,7 @@ fdb_error_t fdb_transaction_add_conflict_range(FDBTransaction* transaction,
 
 FDBFuture* fdb_transaction_watch(FDBTransaction* transaction, const uint8_t* key, int key_length) {
   return transaction->start_operation<OperationKind::watch>(
-      [=](BytesView copy, BytesView) {
-        return transaction->get_transaction().watch(Bytes(copy)).wait_for_change();
-      },
+      [=](BytesView copy, BytesView) { return transaction->watch(copy).wait_for_change(); },
       to_view(key, key_length));
 }
 

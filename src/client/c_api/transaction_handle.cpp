@@ -1,5 +1,6 @@
 #include "client/c_api/transaction_handle.h"
 
+#include "client/c_api/feed_keys.h"
 #include "client/c_api/option_values.h"
 
 using namespace cirrus;
@@ -139,6 +140,10 @@ void FDB_transaction::apply_atomic(FDBMutationType type, BytesView key, BytesVie
 
 Task<Result<std::optional<Bytes>>> FDB_transaction::get(BytesView key, Isolation isolation) {
   if (key.starts_with(kSpecialKeyPrefix)) {
+    if (key.starts_with(kChangesPrefix))
+      return read_change_key(*transaction_, Bytes(key), isolation);
+    if (key.starts_with(kChangesHeadPrefix))
+      return read_head_key(*transaction_, Bytes(key), isolation);
     return run_interruptibly(*transaction_,
                              attempt_.special_keys.get(*database_, *transaction_, key, isolation));
   }
@@ -157,6 +162,8 @@ Task<Result<Bytes>> FDB_transaction::get_key(KeySelector selector, Isolation iso
 Task<Result<RangeResult>> FDB_transaction::get_range(SelectedRange range) {
   if (range.begin.key.starts_with(kSpecialKeyPrefix) &&
       range.end.key.starts_with(kSpecialKeyPrefix)) {
+    if (range.begin.key.starts_with(kChangesPrefix))
+      return read_change_range(*transaction_, std::move(range));
     return run_interruptibly(*transaction_,
                              attempt_.special_keys.get_range(*transaction_, std::move(range)));
   }
@@ -165,6 +172,11 @@ Task<Result<RangeResult>> FDB_transaction::get_range(SelectedRange range) {
     return read_shard_boundaries(*transaction_, std::move(range));
   }
   return transaction_->get_range(std::move(range.begin), std::move(range.end), range.options);
+}
+
+Watch FDB_transaction::watch(BytesView key) {
+  if (key.starts_with(kChangesHeadPrefix)) return watch_head_key(*transaction_, key);
+  return transaction_->watch(Bytes(key));
 }
 
 Task<Status> FDB_transaction::commit() {

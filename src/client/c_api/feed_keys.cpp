@@ -1,0 +1,82 @@
+#include "client/c_api/feed_keys.h"
+
+#include "protocol/feed_rows.h"
+
+namespace cirrus::c_api {
+namespace {
+
+// The type codes of FoundationDB's tuple encoding.
+constexpr char kBytesCode = '\x01';
+constexpr char kStringCode = '\x02';
+
+void append_tuple_element(Bytes& tuple, char type_code, BytesView element) {
+  tuple.push_back(type_code);
+  for (const char byte : element) {
+    tuple.push_back(byte);
+    if (byte == '\0') tuple.push_back('\xff');
+  }
+  tuple.push_back('\0');
+}
+
+Bytes encode_change(const Change& change) {
+  Bytes tuple;
+  append_tuple_element(tuple, kStringCode, get_operation_name(change.type));
+  append_tuple_element(tuple, kBytesCode, change.key);
+  append_tuple_element(tuple, kBytesCode, change.value);
+  return tuple;
+}
+
+// Returns the bound of positions that `selector` is among the keys with `feed_prefix`.
+Bytes get_position_bound(const KeySelector& selector, BytesView feed_prefix) {
+  if (!selector.key.starts_with(feed_prefix)) {
+    return selector.key < feed_prefix ? Bytes() : Bytes(kPositionEnd);
+  }
+  const BytesView position = BytesView(selector.key).substr(feed_prefix.size());
+  return selector.or_equal && !position.empty() ? get_key_after(position) : Bytes(position);
+}
+
+}  // namespace
+
+Task<Result<RangeResult>> read_change_range(Transaction& transaction, SelectedRange range) {
+  if (range.begin.offset != 1 || range.end.offset != 1) {
+    co_return make_error(ErrorCode::unsupported_operation,
+                         "the selectors of changes need offset 1, but have {} and {}",
+                         range.begin.offset, range.end.offset);
+  }
+  const BytesView path = BytesView(range.begin.key).substr(kChangesPrefix.size());
+  const std::string feed(path.substr(0, path.find('/')));
+  const Bytes feed_prefix = concatenate(kChangesPrefix, feed) + '/';
+  const Result<ChangePage> page = co_await transaction.read_changes(
+      feed,
+      {get_position_bound(range.begin, feed_prefix), get_position_bound(range.end, feed_prefix)},
+      range.options);
+  CIRRUS_CO_RETURN_IF_ERROR(page);
+  RangeResult result{.has_more = page->has_more};
+  for (const Change& change : page->changes) {
+    result.rows.push_back({feed_prefix + change.position, encode_change(change)});
+  }
+  co_return result;
+}
+
+Task<Result<std::optional<Bytes>>> read_change_key(Transaction& transaction, Bytes key,
+                                                   Isolation isolation) {
+  const Result<RangeResult> result = co_await read_change_range(
+      transaction, {{key}, KeySelector::first_greater_than(key), {.isolation = isolation}});
+  CIRRUS_CO_RETURN_IF_ERROR(result);
+  if (result->rows.empty()) co_return std::nullopt;
+  co_return Bytes(result->rows.begin()->value);
+}
+
+Task<Result<std::optional<Bytes>>> read_head_key(Transaction& transaction, Bytes key,
+                                                 Isolation isolation) {
+  Result<Bytes> head =
+      co_await transaction.get_feed_head(key.substr(kChangesHeadPrefix.size()), isolation);
+  CIRRUS_CO_RETURN_IF_ERROR(head);
+  co_return *std::move(head);
+}
+
+Watch watch_head_key(Transaction& transaction, BytesView key) {
+  return transaction.watch_feed_head(std::string(key.substr(kChangesHeadPrefix.size())));
+}
+
+}  // namespace cirrus::c_api
