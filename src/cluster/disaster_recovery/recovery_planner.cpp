@@ -69,10 +69,16 @@ class RecoveryPlanner {
         metadata_(inventory.metadata),
         copies_(inventory.copies) {}
 
-  RecoveryPlan make_plan() {
+  // Moves each copy to the end of its own stream.
+  void advance_copies() {
     keep_delivered_versions();
     for (auto& [node, copy] : copies_) advance_copy(node, copy.description);
     read_returned_logs();
+  }
+
+  RecoveryPlan make_plan() {
+    advance_copies();
+    predict_continued_rows(metadata_, state_, inventory_.stream_scans, copies_);
     choose_former_copies(metadata_, state_, copies_);
     const SalvageSources sources(metadata_, state_, copies_);
     RecoveryPlan plan{.state = PlanState::planned,
@@ -356,6 +362,12 @@ std::vector<Version> list_replay_positions(const ClusterState& state, const Copy
       positions.push_back(position);
   }
   return positions;
+}
+
+StreamScanPlan plan_stream_scans(RecoveryInventory inventory) {
+  RecoveryPlanner(inventory).advance_copies();
+  return plan_stream_scans(
+      SalvageSources(inventory.metadata, inventory.recovered_state, inventory.copies));
 }
 
 RecoveryPlan make_recovery_plan(RecoveryInventory inventory) {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <set>
 
+#include "cluster/disaster_recovery/moved_rows.h"
 #include "cluster/disaster_recovery/salvage_losses.h"
 
 namespace cirrus {
@@ -39,7 +40,11 @@ struct RecoveryInventory {
   std::map<NodeId, Version> applied_versions;   // They include uncommitted versions in memory.
   std::map<NodeId, StreamObstacle> obstacles;
   KnownTenants known_tenants;
+  StreamScans stream_scans;
 };
+
+// Returns what to read for the `stream_scans` of an otherwise complete inventory.
+StreamScanPlan plan_stream_scans(RecoveryInventory inventory);
 
 // Returns the positions from which `copy` would read each generation before the last one of
 // `state`.

@@ -214,6 +214,12 @@ Version SalvageSources::find_last_version_before(const Timeline& timeline) const
   return version;
 }
 
+bool SalvageSources::are_later_commits_in_streams(Version version) const {
+  return history_.find_forced_timeline_after(version).start_version ==
+             forced_timeline_.start_version &&
+         !history_.is_lost(std::min(version, forced_timeline_.get_fork_version(std::nullopt)));
+}
+
 // Rows that a move has dropped were current until then, so they may be newer than the only copy of
 // the destination. A salvage also drops outdated rows, so any that it may have dropped come last.
 RowVersion SalvageSources::get_range_version(const HeldRange& held,
@@ -223,8 +229,12 @@ RowVersion SalvageSources::get_range_version(const HeldRange& held,
   const bool follows_last_salvage =
       !metadata_.is_reset() && dropped_version > metadata_.get_salvage_version();
   const bool is_moved = follows_last_salvage || history_.find_branch_before(dropped_version) == 0;
-  if (is_moved && dropped_version <= copy_version.shared_version)
-    return {dropped_version - 1, true};
+  const Version version = dropped_version - 1;
+  // A plan may have continued the rows beyond their copy.
+  const bool is_continued = copy_version.is_exact &&
+                            (version == copy_version.shared_version ||
+                             (version <= newest_version_ && are_later_commits_in_streams(version)));
+  if (is_moved && (version < copy_version.shared_version || is_continued)) return {version, true};
   return {0, false, dropped_version};
 }
 

@@ -40,10 +40,20 @@ class SalvageSources {
                  Version committed_version = 0);
 
   const Metadata& get_metadata() const { return metadata_; }
+  const ClusterState& get_state() const { return state_; }
   const CopySurvey& get_survey() const { return survey_; }
   Version get_newest_version() const { return newest_version_; }
 
   RowVersion get_row_version(const CopyDescription& copy) const;
+  RowVersion get_range_version(const HeldRange& held, const RowVersion& copy_version) const;
+
+  // The last version of `stream` that the pending forced recovery keeps.
+  Version get_stream_end(StreamId stream) const {
+    return forced_timeline_.get_fork_version(stream);
+  }
+
+  // Whether `version` is in the history, and no earlier salvage has changed rows since then.
+  bool are_later_commits_in_streams(Version version) const;
 
   // Whether an earlier salvage may have abandoned `copy`, even if its row version is exact.
   bool may_be_abandoned(const CopyDescription& copy) const;
@@ -100,7 +110,6 @@ class SalvageSources {
   void include_unsalvaged_forks();
   Version find_last_version_before(const Timeline& timeline) const;
   RowVersion get_position_version(const CopyDescription& copy) const;
-  RowVersion get_range_version(const HeldRange& held, const RowVersion& copy_version) const;
   bool extends_logs(const CopyDescription& copy) const;
 
   const Metadata& metadata_;

@@ -31,13 +31,7 @@ CopyDescription Replica::describe_copy() const {
   const bool is_following =
       state_.versions.is_following_stream() && !state_.termination.is_stranded();
   CopyDescription copy{is_following ? following : changing, state_.team, get_committed_point()};
-  for (const auto& [range, state] : state_.shards.get_at(version).list_records()) {
-    if (state.copy != CopyState::absent) {
-      copy.ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
-    }
-    if (state.dropped_version != 0)
-      copy.ranges.push_back({range, false, true, state.dropped_version});
-  }
+  copy.ranges = state_.shards.get_at(version).list_held_ranges();
   copy.is_durable = state_.versions.get_durable() == version;
   copy.tenants = state_.tenants.list_tenants(version);
   copy.uncorrected_seed = state_.versions.get_uncorrected_seed(version);

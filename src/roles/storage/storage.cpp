@@ -6,6 +6,7 @@
 #include "roles/storage/lifecycle/log_probe.h"
 #include "roles/storage/lifecycle/metadata_gate.h"
 #include "roles/storage/lifecycle/replica_builder.h"
+#include "roles/storage/lifecycle/row_continuation.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {
@@ -105,7 +106,8 @@ class StorageNode final : public StorageRole {
             .must_quarantine_copy = host_.must_quarantine_copy(),
             .is_stale_copy_in_history =
                 context_.views.get()->state.history.contains(copy.point, copy.team),
-            .is_extraction_accepted = host_.is_extraction_accepted()};
+            .is_extraction_accepted = host_.is_extraction_accepted(),
+            .has_continuation = host_.has_continuation()};
   }
 
   Task<> start_action(ReplicaAction action) {
@@ -130,6 +132,8 @@ class StorageNode final : public StorageRole {
             wait_for_following_teammate(context_, lifecycle_.get_membership().team), {});
       case ReplicaAction::extract_readable_rows:
         return repairer_.extract_readable_rows();
+      case ReplicaAction::continue_moved_rows:
+        return continue_moved_rows(host_);
       case ReplicaAction::back_off:
         return run_timer(lifecycle_.get_rebuild_delay());
       case ReplicaAction::join_team:
@@ -192,11 +196,13 @@ class StorageNode final : public StorageRole {
     host_.end_rebuild();
   }
 
-  // The timeout covers freed disk space, which permits an extraction without a new view.
+  // The timeout covers a requested continuation, and freed disk space that permits an extraction.
   Task<> wait_for_recovery_action() {
     co_await context_.views.wait_for_generation(0);
-    while (!lifecycle_.is_log_retry_due(get_forced_version()) && !host_.is_extraction_accepted())
+    while (!lifecycle_.is_log_retry_due(get_forced_version()) && !host_.is_extraction_accepted() &&
+           !host_.has_continuation()) {
       co_await context_.views.wait_for_change(kMaxRebuildDelay);
+    }
   }
 
   // A log that was unreachable when another reported the trim may still have the copy's position.

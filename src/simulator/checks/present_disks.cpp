@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/metadata.h"
+#include "protocol/salvage_messages.h"
 #include "roles/log/log_scan.h"
 
 namespace cirrus::simulator {
@@ -92,6 +93,31 @@ bool PresentDisks::is_in_all_log_groups(Version version) const {
   });
 }
 
+// Whether the logs have every stream from `copy_version` to the write of `key` at `version`, so
+// that they continue a copy of `key` through any moves.
+bool PresentDisks::is_in_later_streams(BytesView key, Version copy_version, Version version) const {
+  const auto reaches_version = [&](StreamId stream) {
+    Version position = copy_version;
+    for (const Log& log : logs_) {
+      if (log.streams.matches(stream) && log.begin_version <= position)
+        position = std::max(position, log.end_version);
+    }
+    return position >= version;
+  };
+  bool has_write = false;
+  for (const Log& log : logs_) {
+    for (uint32_t stream = 0; stream < log.streams.modulus; ++stream) {
+      if (!reaches_version(stream)) return false;
+    }
+    has_write |= std::ranges::any_of(log.entries, [&](const log_role::LogEntry& entry) {
+      return entry.version == version && entry.stream >= kFirstTeamId &&
+             has_mutation(entry.payload,
+                          [&](const MutationView& mutation) { return mutation.key == key; });
+    });
+  }
+  return has_write && copy_version < version;
+}
+
 const Process* PresentDisks::find_row_holder(BytesView key, Version version) const {
   // A stream has a gap for a range while that is on another team, even if the range returns.
   const auto drops_key = [&](const auto& entry) {
@@ -100,8 +126,17 @@ const Process* PresentDisks::find_row_holder(BytesView key, Version version) con
     });
   };
   for (const Copy& copy : copies_) {
-    if (copy.shards.get_copy_state(key) != storage::CopyState::complete) continue;
     Engine& engine = *copy.clone->replica->engine;
+    const KeyRange range{Bytes(key), get_key_after(key)};
+    for (const HeldRange& held : copy.shards.list_held_ranges()) {
+      const Version copy_version = held.dropped_version != 0 ? held.dropped_version - 1
+                                                             : copy.clone->replica->marker.version;
+      if (held.is_complete && held.range.contains(key) &&
+          is_in_later_streams(key, copy_version, version) && is_range_readable(engine, range)) {
+        return copy.node;
+      }
+    }
+    if (copy.shards.get_copy_state(key) != storage::CopyState::complete) continue;
     const Result<std::optional<Bytes>> value = engine.get(key, ReadMode::blocking);
     const auto entry = copy.later_entries.find(version);
     const bool is_in_logs = entry != copy.later_entries.end() && is_in_all_log_groups(version) &&
@@ -109,8 +144,7 @@ const Process* PresentDisks::find_row_holder(BytesView key, Version version) con
                             has_mutation(entry->second, [&](const MutationView& mutation) {
                               return mutation.key == key;
                             });
-    if (value.is_ok() && (value->has_value() || is_in_logs) &&
-        is_range_readable(engine, {Bytes(key), get_key_after(key)}))
+    if (value.is_ok() && (value->has_value() || is_in_logs) && is_range_readable(engine, range))
       return copy.node;
   }
   return nullptr;

@@ -46,6 +46,7 @@ class PresentDisks {
 
   void read_logs(Process& node, const LogStreams& streams);
   void collect_later_entries(Copy& copy) const;
+  bool is_in_later_streams(BytesView key, Version copy_version, Version version) const;
   bool is_in_all_log_groups(Version version) const;
 
   std::vector<Log> logs_;  // Sorted by `begin_version`.

@@ -1,3 +1,4 @@
+#include "client/transaction.h"
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/distributor/distributor.h"
@@ -6,6 +7,13 @@
 
 namespace cirrus::simulator {
 namespace {
+
+Task<Status> append_and_replace(Transaction& transaction, Bytes key) {
+  transaction.apply_atomic(MutationType::append_if_fits, "log", "x");
+  transaction.clear_range("last/", "last0");
+  transaction.set(key, "value");
+  co_return Status();
+}
 
 // One member each of two teams returns on an old disk, and all their teammates are lost. A dead
 // member of a third team keeps the logs from being trimmed, so the two replay all that happened.
@@ -54,10 +62,12 @@ class ReplayedDeletion : public testing::Test {
   }
 
   void move_range(TeamId destination) {
+    write_rows();
     const AssignShard move{range, {get_owner(), destination}};
     send_request(cluster.inspect().view->transaction_roles.sequencer.get_endpoint(),
                  ProposeDeltaRequest{{get_metadata().get_version(), {move}}});
     ASSERT_EQ(get_owner(), destination);
+    write_rows();
   }
 
   void restore_old_disks() {
@@ -76,20 +86,43 @@ class ReplayedDeletion : public testing::Test {
     }
   }
 
+  // Each call appends a byte to "log", and replaces the row "last/N" by the next one.
+  void write_rows() {
+    const Bytes key = fmt::format("last/{}", ++write_count);
+    const auto body = [&](Transaction& transaction) {
+      return append_and_replace(transaction, key);
+    };
+    Transaction transaction(cluster.get_database());
+    const Status status = cluster.run(run_transaction(transaction, body));
+    ASSERT_EQ(describe(status), "ok");
+  }
+
+  void expect_all_rows() {
+    const auto expect_value = [&](const Bytes& key, const std::optional<Bytes>& expected) {
+      const Result<std::optional<Bytes>> value = cluster.get_value(key);
+      ASSERT_EQ(describe(value.to_status()), "ok");
+      EXPECT_EQ(*value, expected) << key;
+    };
+    expect_value("key", "value");
+    expect_value("log", Bytes(write_count, 'x'));
+    expect_value(fmt::format("last/{}", write_count), "value");
+    for (size_t index = 1; index < write_count; ++index)
+      expect_value(fmt::format("last/{}", index), std::nullopt);
+  }
+
   void expect_recovery_from_old_disks() {
     restore_old_disks();
+    EXPECT_TRUE(fetch_reported_losses(cluster).empty());
     ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
     cluster.get_world().run_for(20s);
-    accept_only_loss(cluster, get_owner(), ExpectedCopy::older, {&get_first_member(0)});
-    const Result<std::optional<Bytes>> value = cluster.get_value("key");
-    ASSERT_EQ(describe(value.to_status()), "ok");
-    EXPECT_EQ(*value, "value");
+    expect_all_rows();
   }
 
   SimulatedCluster cluster{1, make_options()};
   KeyRange range;
   std::vector<Team> teams;  // The first one owns `range` on the old disks.
   std::vector<DiskImage> old_disks;
+  size_t write_count = 0;
 };
 
 TEST_F(ReplayedDeletion, OfAMovedShardKeepsTheLastCopy) {

@@ -4,6 +4,7 @@
 
 #include "cluster/disaster_recovery/inventory_requests.h"
 #include "cluster/disaster_recovery/returned_logs.h"
+#include "cluster/disaster_recovery/stream_scanner.h"
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
 #include "protocol/mutation.h"
@@ -112,6 +113,8 @@ class InventoryCollector {
       probes.spawn(race(read_first_ranges(views, copy.description), run_timer(kLogProbeTimeout)));
     }
     co_await probes.join();
+    inventory_.stream_scans =
+        co_await scan_streams(context_.transport, views, plan_stream_scans(inventory_));
     std::vector<Address> nodes;
     for (const auto& [id, record] : context_.registry.get_records()) {
       if (is_running(context_.registry, id)) nodes.push_back(record.report.node.address);

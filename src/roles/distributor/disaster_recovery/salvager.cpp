@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/disaster_recovery/inventory_requests.h"
 #include "cluster/disaster_recovery/salvage_former_copies.h"
+#include "cluster/disaster_recovery/stream_scanner.h"
 #include "roles/distributor/disaster_recovery/salvage_planner.h"
 #include "roles/distributor/id_allocation.h"
 
@@ -70,6 +71,10 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
     if (description.state == following && description.point.timeline < forced_version)
       description = {changing, description.team};
   }
+  const Metadata& metadata = context_.metadata.get_metadata();
+  if (!metadata.is_salvage_pending(get_state().history)) co_return Status();
+  StreamScanPlan plan = plan_stream_scans(SalvageSources(metadata, get_state(), survey_));
+  stream_scans_ = co_await scan_streams(context_.transport, context_.views, std::move(plan));
   co_return co_await fetch_known_tenants(context_.transport, running_nodes,
                                          make_tenant_request(context_.metadata.get_metadata()),
                                          known_tenants_);
@@ -110,6 +115,22 @@ void Salvager::log_accepted_losses(const LossesByTeam& losses,
   }
 }
 
+// Returns the addresses of the nodes that have rows to continue, or an empty string.
+std::string Salvager::request_continuations(const RowContinuations& continuations,
+                                            const std::set<NodeId>& deferred_nodes) {
+  std::string addresses;
+  for (const auto& [node, message] : continuations) {
+    const SurveyedCopy& copy = survey_.at(node);
+    if (deferred_nodes.contains(node) || copy.former_copy_id.has_value() ||
+        copy.description.state != CopyDescription::State::stranded) {
+      continue;
+    }
+    context_.transport.send(copy.holder.node.get_storage_endpoint(), message);
+    addresses += (addresses.empty() ? "" : ", ") + copy.holder.node.address.to_string();
+  }
+  return addresses;
+}
+
 Changes Salvager::report_wait(std::string waiting_for) {
   progress_ = {std::move(waiting_for)};
   return {};
@@ -122,6 +143,8 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   const ClusterState& state = get_state();
   if (!metadata.is_salvage_pending(state.history)) return {};
   Runtime& runtime = context_.runtime;
+  const RowContinuations continuations =
+      predict_continued_rows(metadata, state, stream_scans_, survey_);
   choose_former_copies(metadata, state, survey_);
   const SalvageSources sources(metadata, state, survey_);
   const LossesByTeam losses = find_losses(sources);
@@ -156,6 +179,12 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
     nodes_to_strand_ = std::move(nodes);
     close_deadline_ = runtime.get_time() + timeout_;
     return report_wait("copies to close");
+  }
+  const std::string continuing_nodes =
+      request_continuations(continuations, sources.find_nodes_of_teams(deferred_teams));
+  if (!continuing_nodes.empty()) {
+    return report_wait(
+        fmt::format("the copies on {} to read the later commits of moved rows", continuing_nodes));
   }
 
   Changes tenant_changes = plan_tenant_step(metadata, select_tenants(sources, deferred_teams),

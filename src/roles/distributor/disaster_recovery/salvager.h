@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/disaster_recovery/moved_rows.h"
 #include "cluster/disaster_recovery/salvage_losses.h"
 #include "roles/distributor/metadata_editor.h"
 #include "roles/distributor/node_census.h"
@@ -29,6 +30,8 @@ class Salvager {
   std::string describe_changing_copies() const;
   bool has_changing_copy_beyond_logs() const;
   void log_accepted_losses(const LossesByTeam& losses, const std::set<TeamId>& deferred_teams);
+  std::string request_continuations(const RowContinuations& continuations,
+                                    const std::set<NodeId>& deferred_nodes);
   Changes report_wait(std::string waiting_for);
   Changes plan_changes(const Metadata& metadata);
 
@@ -41,6 +44,7 @@ class Salvager {
   CopySurvey survey_;
   std::set<NodeId> nodes_to_strand_;
   KnownTenants known_tenants_;
+  StreamScans stream_scans_;
   PlanProgress progress_{"the inventories of the storage nodes"};
 };
 

@@ -30,6 +30,7 @@ void ReplicaHost::open_replica(const StoredReplica& stored) {
   refusing_service_.reset();
   end_rebuild();
   readable_ranges_.clear();
+  continuation_ = {};
   replica_ = std::make_unique<Replica>(context_, options_, stored, former_copies_);
   replica_->request_durability(lifecycle_.get_min_durable_version());
   request_recoverable_copy();
@@ -71,10 +72,11 @@ void ReplicaHost::close_replica() {
 }
 
 void ReplicaHost::start_refusing_service() {
-  refusing_service_.emplace(context_.transport, context_.node.id,
-                            std::bind_front(&ReplicaHost::describe_closed_copy, this),
-                            std::bind_front(&ReplicaHost::list_readable_ranges, this),
-                            former_copies_);
+  refusing_service_.emplace(
+      context_.transport, context_.node.id,
+      std::bind_front(&ReplicaHost::describe_closed_copy, this),
+      std::bind_front(&ReplicaHost::list_readable_ranges, this),
+      [this](const ContinueRowsMessage& message) { continuation_ = message; }, former_copies_);
   context_.health_changed.notify_all();
 }
 
@@ -206,6 +208,12 @@ bool ReplicaHost::is_extraction_accepted() const {
   if (copy == nullptr || view == nullptr || store_.lacks_conversion_space()) return false;
   const StoredRecoveryPlan* plan = view->state.find_accepted_plan();
   return plan != nullptr && std::ranges::count(plan->scan_ids, copy->scan_id) > 0 &&
+         is_lossy_recovery_pending();
+}
+
+bool ReplicaHost::has_continuation() const {
+  return !continuation_.segments.empty() && lifecycle_.is_stale() &&
+         lifecycle_.get_stale_copy().point.version == continuation_.copy_version &&
          is_lossy_recovery_pending();
 }
 

@@ -59,6 +59,10 @@ class ReplicaHost {
   bool may_retry_logs() const;
   // Whether an accepted plan uses the damaged copy with the ranges of its last scan.
   bool is_extraction_accepted() const;
+  // Whether an accepted plan has requested that the stale copy reads other streams.
+  bool has_continuation() const;
+  // Requires: has_continuation().
+  ContinueRowsMessage take_continuation() { return std::exchange(continuation_, {}); }
 
   // Requires: is_open().
   CopyDescription describe_open_copy() const;
@@ -87,6 +91,7 @@ class ReplicaHost {
   std::optional<RebuildProgress> rebuild_;
   uint64_t rebuild_count_ = 0;
   std::vector<KeyRange> readable_ranges_;
+  ContinueRowsMessage continuation_;
   std::optional<RefusingService> refusing_service_;
   std::unique_ptr<Replica> replica_;
 };

@@ -9,6 +9,7 @@ using enum ReplicaPhase;
 
 ReplicaAction ReplicaLifecycle::choose_next_action(const ReplicaFacts& facts) const {
   if (facts.is_extraction_accepted) return ReplicaAction::extract_readable_rows;
+  if (facts.has_continuation) return ReplicaAction::continue_moved_rows;
   if (!is_member()) return choose_spare_action(facts);
   if (phase_ == open) return ReplicaAction::serve;
   if (const std::optional<ReplicaAction> action = continue_repair_round(facts)) return *action;
@@ -118,6 +119,11 @@ void ReplicaLifecycle::record_stale_copy(ErrorCode reason, CopyDescription descr
   stale_copy_ = std::move(description);
   stale_copy_.state = CopyDescription::State::stranded;
   enter_failed_phase(reason == ErrorCode::stream_trimmed ? trimmed : diverged);
+}
+
+void ReplicaLifecycle::record_stale_ranges(std::vector<HeldRange> ranges) {
+  CIRRUS_ASSERT(is_stale());
+  stale_copy_.ranges = std::move(ranges);
 }
 
 void ReplicaLifecycle::record_failed_reopening() { enter_failed_phase(diverged); }

@@ -55,6 +55,7 @@ enum class ReplicaAction : uint8_t {
   scan_until_redundant,
   retry_logs_for_recovery,
   extract_readable_rows,
+  continue_moved_rows,
 };
 
 // What the choice of an action needs to know about the cluster.
@@ -67,6 +68,7 @@ struct ReplicaFacts {
   bool must_quarantine_copy = false;
   bool is_stale_copy_in_history = false;
   bool is_extraction_accepted = false;  // See ReplicaHost.
+  bool has_continuation = false;        // See ReplicaHost.
 };
 
 class ReplicaLifecycle {
@@ -87,6 +89,8 @@ class ReplicaLifecycle {
   void record_close(HistoryPoint committed_point);
   // Requires: the phase is `closed`, and `reason` is stream_trimmed or history_diverged.
   void record_stale_copy(ErrorCode reason, CopyDescription description);
+  // Requires: the copy is stale.
+  void record_stale_ranges(std::vector<HeldRange> ranges);
   // Requires: the copy is stale, and has failed to open for another reason than damage.
   void record_failed_reopening();
   void record_damage();

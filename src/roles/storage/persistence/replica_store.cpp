@@ -52,13 +52,7 @@ CopyDescription describe_damaged_copy(const StoredReplica& scanned, Version bran
                        .uncorrected_seed = marker.uncorrected_seed,
                        .unsalvaged_fork = marker.unsalvaged_fork,
                        .is_damaged = true};
-  for (const auto& [range, state] : scanned.shards) {
-    if (state.copy != CopyState::absent) {
-      copy.ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
-    }
-    if (state.dropped_version != 0)
-      copy.ranges.push_back({range, false, true, state.dropped_version});
-  }
+  copy.ranges = ShardMap(scanned.shards).list_held_ranges();
   return copy;
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/moved_row_messages.h"
 #include "protocol/salvage_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
@@ -16,14 +17,18 @@ class RefusingService {
  public:
   using DescribeFunction = std::function<CopyDescription(const DescribeCopyRequest&)>;
   using RangesFunction = std::function<Result<ReadableRangesReply>(const ReadableRangesRequest&)>;
+  using ContinueFunction = std::function<void(const ContinueRowsMessage&)>;
 
   RefusingService(rpc::Transport& transport, NodeId node, DescribeFunction describe_copy,
-                  RangesFunction list_readable_ranges, FormerCopyService& former_copies)
+                  RangesFunction list_readable_ranges, ContinueFunction continue_rows,
+                  FormerCopyService& former_copies)
       : describe_copy_(std::move(describe_copy)),
         list_readable_ranges_(std::move(list_readable_ranges)),
+        continue_rows_(std::move(continue_rows)),
         service_(transport, node) {
     service_.add_handler(this, &RefusingService::handle_describe_copy);
     service_.add_handler(this, &RefusingService::handle_readable_ranges);
+    service_.add_handler(this, &RefusingService::handle_continue_rows);
     former_copies.add_handlers(service_);
     refuse_requests<GetValueRequest, GetRangeRequest, FindOutcomeRequest, EstimateSizeRequest,
                     WatchRequest, RangeDigestRequest>();
@@ -48,8 +53,11 @@ class RefusingService {
     return list_readable_ranges_(request);
   }
 
+  void handle_continue_rows(const ContinueRowsMessage& message) { continue_rows_(message); }
+
   DescribeFunction describe_copy_;
   RangesFunction list_readable_ranges_;
+  ContinueFunction continue_rows_;
   rpc::Service service_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/salvage_messages.h"
+
 namespace cirrus::storage {
 
 ShardMap::ShardMap(const std::vector<ShardRecord>& records) {
@@ -71,6 +73,16 @@ std::vector<KeyRange> ShardMap::list_complete_ranges() const {
   std::vector<KeyRange> ranges;
   for (const auto entry : states_) {
     if (entry.value.copy == CopyState::complete) ranges.push_back(entry.get_range());
+  }
+  return ranges;
+}
+
+std::vector<HeldRange> ShardMap::list_held_ranges() const {
+  std::vector<HeldRange> ranges;
+  for (const auto& [range, state] : list_records()) {
+    if (state.copy != CopyState::absent)
+      ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
+    if (state.dropped_version != 0) ranges.push_back({range, false, true, state.dropped_version});
   }
   return ranges;
 }

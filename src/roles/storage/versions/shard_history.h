@@ -7,6 +7,10 @@
 #include "base/range_map.h"
 #include "protocol/key_space.h"
 
+namespace cirrus {
+struct HeldRange;
+}
+
 namespace cirrus::storage {
 
 enum class CopyState : uint8_t {
@@ -64,6 +68,7 @@ class ShardMap {
   // Like list_intersecting(), for all keys.
   std::vector<ShardRecord> list_records() const;
   std::vector<KeyRange> list_complete_ranges() const;
+  std::vector<HeldRange> list_held_ranges() const;
 
  private:
   RangeMap<ShardState> states_{kAbsoluteKeyEnd};

@@ -1,0 +1,147 @@
+#include "cluster/disaster_recovery/moved_rows.h"
+
+#include <algorithm>
+
+namespace cirrus {
+namespace {
+
+using enum TeamControl::Kind;
+
+// The best copy of `range`, which lacks the commits after `version`.
+struct OutdatedRows {
+  NodeId node = 0;
+  KeyRange range;
+  Version version = 0;
+};
+
+// Rows that are still their team's end where its stream does, and so do all streams of its group.
+bool may_have_longer_stream(const SalvageSources& sources, const OutdatedRows& rows) {
+  const CopyDescription& copy = sources.get_survey().at(rows.node).description;
+  const auto is_dropped = [&](const HeldRange& held) {
+    return held.dropped_version != 0 && !held.range.intersect(rows.range).is_empty();
+  };
+  const auto has_several_groups = [](const Generation& generation) {
+    return generation.log_groups.size() > 1;
+  };
+  return std::ranges::any_of(copy.ranges, is_dropped) ||
+         std::ranges::any_of(sources.get_state().generations, has_several_groups);
+}
+
+std::vector<OutdatedRows> list_outdated_rows(const SalvageSources& sources) {
+  std::vector<OutdatedRows> outdated_rows;
+  const RangeMap<RangeSource> best_sources = sources.find_sources(true);
+  for (const auto source : best_sources) {
+    const RowVersion& version = source.value.version;
+    if (!version.is_exact || sources.is_newest(version) ||
+        !sources.are_later_commits_in_streams(version.shared_version)) {
+      continue;
+    }
+    OutdatedRows rows{source.value.node, source.get_range(), version.shared_version};
+    if (may_have_longer_stream(sources, rows)) outdated_rows.push_back(std::move(rows));
+  }
+  return outdated_rows;
+}
+
+// Divides `range` into parts whose keys have the same shard and the same controls.
+std::vector<KeyRange> split_at_moves(const KeyRange& range, const Metadata& metadata,
+                                     const StreamScans& scans) {
+  std::set<Bytes> bounds{range.begin, range.end};
+  const auto add_bounds = [&](const KeyRange& other) {
+    const KeyRange part = other.intersect(range);
+    if (!part.is_empty()) bounds.insert({part.begin, part.end});
+  };
+  for (const auto shard : metadata.get_shards().find_intersecting(range.begin, range.end))
+    add_bounds(shard.get_range());
+  for (const auto& [team, scan] : scans) {
+    for (const RangeControl& control : scan.controls) add_bounds(control.range);
+  }
+  std::vector<KeyRange> parts;
+  for (auto end = std::next(bounds.begin()); end != bounds.end(); ++end)
+    parts.push_back({*std::prev(end), *end});
+  return parts;
+}
+
+// Whether the stream of `team` has the mutations of `key` right after `version`. The controls tell
+// if there are any. Otherwise nothing has changed during the scan, which the metadata may describe.
+bool has_key_after(const SalvageSources& sources, TeamId team, const StreamScan& scan,
+                   BytesView key, Version version) {
+  std::optional<bool> has_key;
+  for (const RangeControl& control : scan.controls) {
+    if (!control.range.contains(key)) continue;
+    if (control.version > version) return has_key.value_or(control.kind != fetch_range);
+    has_key = control.kind != drop_range;
+  }
+  if (has_key.has_value()) return *has_key;
+  const Version metadata_version = sources.get_stream_end(kMetadataDeltaStream);
+  if (metadata_version < scan.begin_version || metadata_version > scan.end_version) return false;
+  const Shard& shard = sources.get_metadata().get_shards().find(key).value;
+  return shard.owner == team || shard.destination == team;
+}
+
+// Returns the longest segment of `range` after `version`, which is empty if no stream has one.
+StreamSegment find_segment(const SalvageSources& sources, const StreamScans& scans,
+                           const KeyRange& range, Version version) {
+  StreamSegment longest{range, kNoTeam, version, version};
+  for (const auto& [team, scan] : scans) {
+    if (scan.begin_version > version || !has_key_after(sources, team, scan, range.begin, version))
+      continue;
+    const auto drop = std::ranges::find_if(scan.controls, [&](const RangeControl& control) {
+      return control.version > version && control.kind == drop_range &&
+             control.range.contains(range.begin);
+    });
+    const Version end_version = drop == scan.controls.end() ? scan.end_version : drop->version - 1;
+    if (end_version > longest.end_version) longest = {range, team, version, end_version};
+  }
+  return longest;
+}
+
+std::vector<StreamSegment> list_segments(const SalvageSources& sources, const StreamScans& scans,
+                                         const KeyRange& range, Version version) {
+  std::vector<StreamSegment> segments;
+  while (true) {
+    StreamSegment segment = find_segment(sources, scans, range, version);
+    if (segment.end_version == version) return segments;
+    version = segment.end_version;
+    segments.push_back(std::move(segment));
+  }
+}
+
+}  // namespace
+
+StreamScanPlan plan_stream_scans(const SalvageSources& sources) {
+  StreamScanPlan plan;
+  for (const OutdatedRows& rows : list_outdated_rows(sources))
+    plan.row_versions.insert(rows.version);
+  if (plan.row_versions.empty()) return plan;
+  for (const auto& [id, team] : sources.get_metadata().get_teams())
+    plan.end_versions[id] = sources.get_stream_end(id);
+  for (const auto& [node, copy] : sources.get_survey()) {
+    const TeamId id = copy.description.team;
+    if (id != kNoTeam) plan.end_versions[id] = sources.get_stream_end(id);
+  }
+  return plan;
+}
+
+RowContinuations predict_continued_rows(const Metadata& metadata, const ClusterState& state,
+                                        const StreamScans& scans, CopySurvey& survey) {
+  const SalvageSources sources(metadata, state, survey);
+  RowContinuations continuations;
+  for (const OutdatedRows& rows : list_outdated_rows(sources)) {
+    CopyDescription& copy = survey.at(rows.node).description;
+    for (const KeyRange& range : split_at_moves(rows.range, metadata, scans)) {
+      const std::vector<StreamSegment> segments =
+          list_segments(sources, scans, range, rows.version);
+      if (segments.empty()) continue;
+      const HeldRange continued{range, false, true, segments.back().end_version + 1};
+      // Dropped rows whose age the history cannot confirm would be a worse source than before.
+      if (!sources.get_range_version(continued, sources.get_row_version(copy)).is_exact) continue;
+      copy.ranges.push_back(continued);
+      ContinueRowsMessage& message = continuations[rows.node];
+      message.copy_version = copy.point.version;
+      message.segments.insert(message.segments.end(), segments.begin(), segments.end());
+    }
+  }
+  return continuations;
+}
+
+}  // namespace cirrus

@@ -1,0 +1,45 @@
+#pragma once
+
+// Works out, without I/O, how far the streams of other teams continue rows that have changed teams.
+//
+// Invariant: the segments of a key are adjacent, begin at the version of its rows, and each is in a
+// stream that received the key's mutations throughout it.
+
+#include <map>
+#include <set>
+
+#include "cluster/disaster_recovery/salvage_sources.h"
+#include "protocol/moved_row_messages.h"
+
+namespace cirrus {
+
+struct RangeControl {
+  Version version = 0;
+  TeamControl::Kind kind = TeamControl::Kind::own_range;
+  KeyRange range;
+};
+
+// The logs supply the versions (begin_version, end_version] of a team's stream.
+struct StreamScan {
+  Version begin_version = 0;
+  Version end_version = 0;
+  std::vector<RangeControl> controls;  // In version order; only fetches, acquisitions and drops.
+};
+
+using StreamScans = std::map<TeamId, StreamScan>;
+
+struct StreamScanPlan {
+  std::set<Version> row_versions;  // A scan begins at the first one that its logs supply.
+  std::map<TeamId, Version> end_versions;
+};
+
+// The result is empty unless another stream may continue the best copy of some range.
+StreamScanPlan plan_stream_scans(const SalvageSources& sources);
+
+using RowContinuations = std::map<NodeId, ContinueRowsMessage>;
+
+// Adds to `survey` the rows that the nodes will hold once they have applied the returned messages.
+RowContinuations predict_continued_rows(const Metadata& metadata, const ClusterState& state,
+                                        const StreamScans& scans, CopySurvey& survey);
+
+}  // namespace cirrus

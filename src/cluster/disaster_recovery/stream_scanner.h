@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cluster/disaster_recovery/moved_rows.h"
+#include "cluster/view_holder.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+// Reads the streams of `plan` as far as the running logs supply them.
+Task<StreamScans> scan_streams(rpc::Transport& transport, ViewHolder& views, StreamScanPlan plan);
+
+}  // namespace cirrus

@@ -1,0 +1,32 @@
+#pragma once
+
+// How an accepted recovery plan updates rows from the streams of the teams that have held them.
+
+#include <vector>
+
+#include "base/key_range.h"
+#include "protocol/identifiers.h"
+
+namespace cirrus {
+
+// `stream` has every mutation of `range` in the versions (begin_version, end_version].
+struct StreamSegment {
+  KeyRange range;
+  StreamId stream = 0;
+  Version begin_version = 0;
+  Version end_version = 0;
+  CIRRUS_FIELDS((1, range), (2, stream), (3, begin_version), (4, end_version));
+};
+
+// Asks a node to apply `segments`, in order, to its stranded copy. The first segment of each key
+// begins at the version of its rows. The node ignores the message unless its copy is at
+// `copy_version`, and its next descriptions show the progress.
+struct ContinueRowsMessage {
+  static constexpr rpc::MessageSpec kSpec{"storage.continue_rows"};
+
+  Version copy_version = 0;
+  std::vector<StreamSegment> segments;
+  CIRRUS_FIELDS((1, copy_version), (2, segments));
+};
+
+}  // namespace cirrus
