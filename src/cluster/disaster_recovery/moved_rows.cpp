@@ -5,8 +5,6 @@
 namespace cirrus {
 namespace {
 
-using enum TeamControl::Kind;
-
 // The best copy of `range`, which lacks the commits after `version`.
 struct OutdatedRows {
   NodeId node = 0;
@@ -68,8 +66,8 @@ bool has_key_after(const SalvageSources& sources, TeamId team, const StreamScan&
   std::optional<bool> has_key;
   for (const RangeControl& control : scan.controls) {
     if (!control.range.contains(key)) continue;
-    if (control.version > version) return has_key.value_or(control.kind != fetch_range);
-    has_key = control.kind != drop_range;
+    if (control.version > version) return has_key.value_or(control.is_held_before);
+    has_key = control.is_held_after;
   }
   if (has_key.has_value()) return *has_key;
   const Version metadata_version = sources.get_stream_end(kMetadataDeltaStream);
@@ -86,7 +84,7 @@ StreamSegment find_segment(const SalvageSources& sources, const StreamScans& sca
     if (scan.begin_version > version || !has_key_after(sources, team, scan, range.begin, version))
       continue;
     const auto drop = std::ranges::find_if(scan.controls, [&](const RangeControl& control) {
-      return control.version > version && control.kind == drop_range &&
+      return control.version > version && !(control.is_held_before && control.is_held_after) &&
              control.range.contains(range.begin);
     });
     const Version end_version = drop == scan.controls.end() ? scan.end_version : drop->version - 1;

@@ -13,17 +13,19 @@
 
 namespace cirrus {
 
+// Whether a stream has the mutations of `range` just before and just after `version`.
 struct RangeControl {
   Version version = 0;
-  TeamControl::Kind kind = TeamControl::Kind::own_range;
   KeyRange range;
+  bool is_held_before = false;
+  bool is_held_after = false;
 };
 
 // The logs supply the versions (begin_version, end_version] of a team's stream.
 struct StreamScan {
   Version begin_version = 0;
   Version end_version = 0;
-  std::vector<RangeControl> controls;  // In version order; only fetches, acquisitions and drops.
+  std::vector<RangeControl> controls;  // In version order.
 };
 
 using StreamScans = std::map<TeamId, StreamScan>;

@@ -215,9 +215,12 @@ Version SalvageSources::find_last_version_before(const Timeline& timeline) const
 }
 
 bool SalvageSources::are_later_commits_in_streams(Version version) const {
-  return history_.find_forced_timeline_after(version).start_version ==
-             forced_timeline_.start_version &&
-         !history_.is_lost(std::min(version, forced_timeline_.get_fork_version(std::nullopt)));
+  for (const Timeline* earlier = &history_.find_forced_timeline_after(version);
+       earlier->start_version < forced_timeline_.start_version;
+       earlier = &history_.find_forced_timeline_after(earlier->start_version)) {
+    if (earlier->forecast_version != earlier->get_fork_version(std::nullopt)) return false;
+  }
+  return !history_.is_lost(std::min(version, forced_timeline_.get_fork_version(std::nullopt)));
 }
 
 // Rows that a move has dropped were current until then, so they may be newer than the only copy of

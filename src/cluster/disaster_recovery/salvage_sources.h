@@ -52,7 +52,7 @@ class SalvageSources {
     return forced_timeline_.get_fork_version(stream);
   }
 
-  // Whether `version` is in the history, and no earlier salvage has changed rows since then.
+  // Whether `version` is in the history, and no earlier plan has kept commits that its logs lacked.
   bool are_later_commits_in_streams(Version version) const;
 
   // Whether an earlier salvage may have abandoned `copy`, even if its row version is exact.

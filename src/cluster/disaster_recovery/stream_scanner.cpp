@@ -11,13 +11,23 @@ constexpr Duration kBatchTimeout = 2s;
 
 void add_range_controls(const StreamEntry& entry, StreamScan& scan) {
   using enum TeamControl::Kind;
+  std::vector<TeamControl> controls;
   for (MutationList::Iterator mutation(entry.payload); mutation != std::default_sentinel;
        ++mutation) {
     if (mutation->type != MutationType::control) continue;
-    const Result<TeamControl> control = deserialize<TeamControl>(mutation->value);
-    if (!control.is_ok()) continue;
-    if (control->kind == fetch_range || control->kind == own_range || control->kind == drop_range)
-      scan.controls.push_back({entry.version, control->kind, control->range});
+    Result<TeamControl> control = deserialize<TeamControl>(mutation->value);
+    if (control.is_ok()) controls.push_back(*std::move(control));
+  }
+  // The first entry of a seeded team drops ranges that its stream has never had.
+  const bool is_first_entry = std::ranges::count(controls, restore_range, &TeamControl::kind) > 0;
+  for (const TeamControl& control : controls) {
+    const TeamControl::Kind kind = control.kind;
+    if (kind == end_stream) {
+      scan.controls.push_back({entry.version, {{}, Bytes(kAbsoluteKeyEnd)}, false, false});
+    } else if (!control.range.is_empty()) {
+      const bool is_held_before = kind == own_range || (kind == drop_range && !is_first_entry);
+      scan.controls.push_back({entry.version, control.range, is_held_before, kind != drop_range});
+    }
   }
 }
 

@@ -106,8 +106,8 @@ bool PresentDisks::is_in_later_streams(BytesView key, Version copy_version, Vers
   };
   bool has_write = false;
   for (const Log& log : logs_) {
-    for (uint32_t stream = 0; stream < log.streams.modulus; ++stream) {
-      if (!reaches_version(stream)) return false;
+    for (uint32_t offset = 0; offset < log.streams.modulus; ++offset) {
+      if (!reaches_version(kFirstTeamId + offset)) return false;
     }
     has_write |= std::ranges::any_of(log.entries, [&](const log_role::LogEntry& entry) {
       return entry.version == version && entry.stream >= kFirstTeamId &&

@@ -163,7 +163,10 @@ Task<> continue_moved_rows(ReplicaHost& host) {
   if (status.is_ok()) co_return;
   host.get_context().runtime.log(Severity::warning, "storage_continuation_failed", "{}",
                                  status.get_error().to_string());
-  if (!status.has_error(ErrorCode::data_corrupt)) co_return co_await sleep_for(kMaxRebuildDelay);
+  if (!status.has_error(ErrorCode::data_corrupt)) {
+    co_await sleep_for(kMaxRebuildDelay);
+    co_return;
+  }
   ReplicaLifecycle& lifecycle = host.get_lifecycle();
   if (lifecycle.get_phase() == ReplicaPhase::former)
     lifecycle.resume_membership(*host.get_store().get_membership());
