@@ -23,6 +23,7 @@
 #include "protocol/log_messages.h"
 #include "protocol/log_space_messages.h"
 #include "protocol/metadata_snapshot.h"
+#include "protocol/moved_row_messages.h"
 #include "protocol/node_messages.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/proxy_session_messages.h"
@@ -149,7 +150,7 @@ Samples make_samples() {
       WatchElectionRequest, ListWatchersRequest, CampaignMessage, ExtendLeaseMessage,
       IdentifyRequest, IdentifyPeerRequest, ReadPublishedValueRequest, PingRequest,
       PingPeersRequest, ProgressRequest, AppendMessage, AwaitDurableRequest, ConfirmOpenRequest,
-      PersistEarlyMessage, FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest,
+      PersistEarlyMessage, ContinueRowsMessage, FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest,
       StreamDemandMessage, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
       LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
       DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
