@@ -37,8 +37,8 @@ If the first copy of a new team is damaged only outside its rows (1 of 600 seeds
 ## What it does not check
 
 - A loss that names a tenant permits the loss of any earlier row of it that no present disk holds. The listed number of seconds is not compared.
-- Quarantined copies and the rows of dropped ranges do not count as present.
-- Logs count only for a copy of their own stream. `recover` does not continue moved rows from the stream of their new team.
+- Quarantined copies do not count as present, and the rows of dropped ranges only as the base of later commits.
+- Logs count for a copy if they continue its own stream, or all streams. The second case covers [moved rows](moved-rows.md).
 - A rollback that no present disk reveals needs no `recover`, so its rows are exempt from the listing.
 
 ## Seeds of an earlier tree

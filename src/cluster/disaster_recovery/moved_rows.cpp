@@ -70,7 +70,8 @@ bool has_key_after(const SalvageSources& sources, TeamId team, const StreamScan&
     has_key = control.is_held_after;
   }
   if (has_key.has_value()) return *has_key;
-  const Version metadata_version = sources.get_stream_end(kMetadataDeltaStream);
+  const Version metadata_version =
+      sources.get_forced_timeline().get_fork_version(kMetadataDeltaStream);
   if (metadata_version < scan.begin_version || metadata_version > scan.end_version) return false;
   const Shard& shard = sources.get_metadata().get_shards().find(key).value;
   return shard.owner == team || shard.destination == team;
@@ -107,15 +108,14 @@ std::vector<StreamSegment> list_segments(const SalvageSources& sources, const St
 }  // namespace
 
 StreamScanPlan plan_stream_scans(const SalvageSources& sources) {
-  StreamScanPlan plan;
+  StreamScanPlan plan{.forced_timeline = sources.get_forced_timeline()};
   for (const OutdatedRows& rows : list_outdated_rows(sources))
     plan.row_versions.insert(rows.version);
   if (plan.row_versions.empty()) return plan;
-  for (const auto& [id, team] : sources.get_metadata().get_teams())
-    plan.end_versions[id] = sources.get_stream_end(id);
+  for (const auto& [id, team] : sources.get_metadata().get_teams()) plan.teams.insert(id);
   for (const auto& [node, copy] : sources.get_survey()) {
     const TeamId id = copy.description.team;
-    if (id != kNoTeam) plan.end_versions[id] = sources.get_stream_end(id);
+    if (id != kNoTeam) plan.teams.insert(id);
   }
   return plan;
 }

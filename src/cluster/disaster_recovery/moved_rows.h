@@ -32,7 +32,8 @@ using StreamScans = std::map<TeamId, StreamScan>;
 
 struct StreamScanPlan {
   std::set<Version> row_versions;  // A scan begins at the first one that its logs supply.
-  std::map<TeamId, Version> end_versions;
+  std::set<TeamId> teams;          // The scan adds those that the metadata has removed since.
+  Timeline forced_timeline;
 };
 
 // The result is empty unless another stream may continue the best copy of some range.

@@ -47,10 +47,8 @@ class SalvageSources {
   RowVersion get_row_version(const CopyDescription& copy) const;
   RowVersion get_range_version(const HeldRange& held, const RowVersion& copy_version) const;
 
-  // The last version of `stream` that the pending forced recovery keeps.
-  Version get_stream_end(StreamId stream) const {
-    return forced_timeline_.get_fork_version(stream);
-  }
+  // Of the first forced recovery that awaits the salvage. Its forks are the ends of the streams.
+  const Timeline& get_forced_timeline() const { return forced_timeline_; }
 
   // Whether `version` is in the history, and no earlier plan has kept commits that its logs lacked.
   bool are_later_commits_in_streams(Version version) const;
@@ -116,8 +114,7 @@ class SalvageSources {
   const ClusterState& state_;
   const History& history_;
   const CopySurvey& survey_;
-  // Of the first forced recovery that awaits the salvage. No transaction has committed since.
-  Timeline forced_timeline_;
+  Timeline forced_timeline_;  // No transaction has committed since.
   // A recovery with a lower start version has abandoned the copies that it cut off.
   Version first_unsalvaged_version_;
   Version newest_version_;

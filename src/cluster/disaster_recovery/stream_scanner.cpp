@@ -1,5 +1,7 @@
 #include "cluster/disaster_recovery/stream_scanner.h"
 
+#include <functional>
+
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/mutation.h"
 #include "runtime/combinators.h"
@@ -31,38 +33,50 @@ void add_range_controls(const StreamEntry& entry, StreamScan& scan) {
   }
 }
 
-// Extends `scan` towards `end_version`. Returns false if no log has answered in time.
-Task<bool> extend_scan(StreamCursor& cursor, Version end_version, StreamScan& scan) {
-  while (scan.end_version < end_version) {
-    const std::optional<Result<CursorBatch>> next =
-        co_await run_with_timeout(cursor.read_next(), kBatchTimeout);
-    if (!next.has_value() || !next->is_ok()) co_return next.has_value();
-    const StreamBatch& batch = (*next)->batch;
-    for (const StreamEntry& entry : batch.entries) {
-      if (entry.version <= end_version) add_range_controls(entry, scan);
-    }
-    scan.end_version = std::min(batch.end_version, end_version);
+void add_removed_teams(const StreamEntry& entry, std::set<TeamId>& teams) {
+  const Result<MetadataStreamEntry> decoded = deserialize<MetadataStreamEntry>(entry.payload);
+  if (!decoded.is_ok() || !decoded->delta.has_value()) return;
+  for (const MetadataChange& change : decoded->delta->changes) {
+    if (const auto* removal = std::get_if<RemoveTeam>(&change)) teams.insert(removal->team);
   }
-  co_return true;
 }
 
+// Visits the entries of `stream`, and sets the versions of `scan` to those that it has read.
 Task<> scan_stream(rpc::Transport& transport, ViewHolder& views, const StreamScanPlan& plan,
-                   TeamId team, StreamScan& scan) {
+                   StreamId stream, StreamScan& scan,
+                   std::function<void(const StreamEntry&)> visit_entry) {
+  const Version end_version = plan.forced_timeline.get_fork_version(stream);
   for (const Version version : plan.row_versions) {
-    scan = {version, version};
-    StreamCursor cursor(transport, views, team, version, {});
-    const bool has_answer = co_await extend_scan(cursor, plan.end_versions.at(team), scan);
-    if (!has_answer || scan.end_version > version) co_return;
+    scan.begin_version = scan.end_version = version;
+    StreamCursor cursor(transport, views, stream, version, {});
+    while (scan.end_version < end_version) {
+      const std::optional<Result<CursorBatch>> next =
+          co_await run_with_timeout(cursor.read_next(), kBatchTimeout);
+      if (!next.has_value()) co_return;
+      if (!next->is_ok()) break;
+      for (const StreamEntry& entry : (*next)->batch.entries) {
+        if (entry.version <= end_version) visit_entry(entry);
+      }
+      scan.end_version = std::min((*next)->batch.end_version, end_version);
+    }
+    if (scan.end_version > version) co_return;
   }
 }
 
 }  // namespace
 
 Task<StreamScans> scan_streams(rpc::Transport& transport, ViewHolder& views, StreamScanPlan plan) {
+  StreamScan delta_scan;
+  co_await scan_stream(transport, views, plan, kMetadataDeltaStream, delta_scan,
+                       [&plan](const StreamEntry& entry) { add_removed_teams(entry, plan.teams); });
   StreamScans scans;
   TaskGroup tasks(transport.get_runtime().get_scheduler());
-  for (const auto& [team, end_version] : plan.end_versions)
-    tasks.spawn(scan_stream(transport, views, plan, team, scans[team]));
+  for (const TeamId team : plan.teams) {
+    StreamScan& scan = scans[team];
+    tasks.spawn(scan_stream(transport, views, plan, team, scan, [&scan](const StreamEntry& entry) {
+      add_range_controls(entry, scan);
+    }));
+  }
   co_await tasks.join();
   co_return scans;
 }
