@@ -38,3 +38,14 @@ An export under load reads several times faster than the clone, so the clone's c
 - It reads no FoundationDB tenant, and a recovery of the source fails it.
 - A repeated clone or export begins again, because the logs keep its mutations for only 60 s.
 - A storage node charges a page at most `fetch_page_bytes` (256 KiB), so a step of 2 MiB uses more than its share of the transfer rate.
+
+## Import from a real FoundationDB
+
+A model ran 760d840a against one `fdbserver` 7.3.79 with Redwood. The source had 193,699 rows and 103 MB, with values of 0 to 100,000 bytes, keys of up to 9,997 bytes, the empty key,
+and a queue of versionstamped keys. Its version had been advanced to 9 × 10^16.
+
+| Source | Result |
+|---|---|
+| Idle; locked with `fdbcli` | Both imports had the source's row count and SHA-256. An item pushed afterwards came last in the queue. |
+| One key rewritten with the same value five times a second | `source_modified`, and no tenant |
+| The same, with a `--prefix` that excludes the key | Imported |
