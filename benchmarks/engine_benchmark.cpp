@@ -394,6 +394,7 @@ void reopen_engine(benchmark::State& state) {
 // Times the batches that `fill_batch` makes, with their compactions.
 void run_writes(benchmark::State& state, Database& database, auto fill_batch) {
   uint64_t batch_bytes = 0;
+  uint64_t max_file_bytes = 0;
   const uint64_t written_bytes = read_io_counter("wchar");
   for (uint64_t index = 0; auto iteration : state) {
     state.PauseTiming();
@@ -403,10 +404,11 @@ void run_writes(benchmark::State& state, Database& database, auto fill_batch) {
     state.ResumeTiming();
     database.write_batch(batch);
     wait_for_compaction();
+    max_file_bytes = std::max(max_file_bytes, get_directory_bytes(database.directory.get_path()));
   }
   state.counters["write_amplification"] =
       1.0 * (read_io_counter("wchar") - written_bytes) / batch_bytes;
-  state.counters["file_megabytes"] = get_directory_bytes(database.directory.get_path()) / 1e6;
+  state.counters["max_file_megabytes"] = max_file_bytes / 1e6;
 }
 
 // The argument is the row count of a batch.

@@ -29,10 +29,10 @@ TEST(NativeEntryList, SeeksAndStepsLikeASet) {
   Random random(1);
   for (int list_count = 0; list_count < 200; ++list_count) {
     const std::set<Bytes> keys = draw_keys(random);
-    EntryListBuilder builder;
-    for (const Bytes& key : keys) builder.add_entry(EntryKind::value, key, key + "value");
     Bytes list;
-    builder.finish_list(list);
+    EntryListBuilder builder(list);
+    for (const Bytes& key : keys) builder.add_entry(EntryKind::value, key, key + "value");
+    builder.finish_list();
     EntryCursor cursor(list);
     for (int seek_count = 0; seek_count < 100; ++seek_count) {
       const Bytes target = draw_key(random);
@@ -51,11 +51,11 @@ TEST(NativeEntryList, SeeksAndStepsLikeASet) {
 
 TEST(NativeEntryList, KeyOutOfOrderIsMalformed) {
   for (const BytesView second_key : {"ab", "aa", "a", ""}) {
-    EntryListBuilder builder;
+    Bytes list;
+    EntryListBuilder builder(list);
     builder.add_entry(EntryKind::key_only, "ab");
     builder.add_entry(EntryKind::key_only, second_key);
-    Bytes list;
-    builder.finish_list(list);
+    builder.finish_list();
     EntryCursor cursor(list);
     cursor.seek_to_index(1);
     EXPECT_TRUE(cursor.is_malformed());

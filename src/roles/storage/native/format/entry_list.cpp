@@ -39,7 +39,7 @@ BytesView get_restart_key(BytesView entries) {
 void EntryListBuilder::add_entry(EntryKind kind, BytesView key, BytesView value) {
   const bool is_restart = entry_count_ % kRestartInterval == 0;
   if (is_restart && entry_count_ > 0) {
-    Writer(restart_offsets_).write_fixed(static_cast<uint32_t>(entries_.size()));
+    Writer(restart_offsets_).write_fixed(static_cast<uint32_t>(entry_bytes_));
   }
   const size_t shared_size = is_restart ? 0 : count_common_bytes(last_key_.get_view(), key);
   const BytesView suffix = key.substr(shared_size);
@@ -47,20 +47,22 @@ void EntryListBuilder::add_entry(EntryKind kind, BytesView key, BytesView value)
   char* end = write_varint(header.data(), shared_size);
   end = write_varint(end, suffix.size() << kKindBitCount | static_cast<size_t>(kind));
   if (has_value(kind)) end = write_varint(end, value.size());
-  entries_.append(header.data(), end - header.data());
-  entries_ += suffix;
-  if (has_value(kind)) entries_ += value;
+  const size_t offset = output_.size();
+  output_.append(header.data(), end - header.data());
+  output_ += suffix;
+  if (has_value(kind)) output_ += value;
+  entry_bytes_ += output_.size() - offset;
   last_key_.replace_suffix(shared_size, suffix);
   ++entry_count_;
 }
 
-void EntryListBuilder::finish_list(Bytes& output) {
-  if (entry_count_ == 0) return;
-  output += entries_;
-  output += restart_offsets_;
-  Writer(output).write_fixed(std::exchange(entry_count_, 0));
-  entries_.clear();
+size_t EntryListBuilder::finish_list() {
+  const size_t offset = output_.size() - std::exchange(entry_bytes_, 0);
+  if (entry_count_ == 0) return offset;
+  output_ += restart_offsets_;
+  Writer(output_).write_fixed(std::exchange(entry_count_, 0));
   restart_offsets_.clear();
+  return offset;
 }
 
 void EntryCursor::reset(BytesView list) {

@@ -14,19 +14,24 @@ enum class EntryKind : uint8_t {
   key_prefix,  // The first bytes of a longer key, without a value.
 };
 
+// Encodes lists at the end of `output`, which nothing else may change between a list's first entry
+// and finish_list().
 class EntryListBuilder {
  public:
+  explicit EntryListBuilder(Bytes& output) : output_(output) {}
+
   // Requires: the keys increase strictly.
   void add_entry(EntryKind kind, BytesView key, BytesView value = {});
 
-  size_t get_entry_count() const { return entry_count_; }
-  size_t get_byte_count() const { return entries_.size() + restart_offsets_.size(); }
+  size_t get_byte_count() const { return entry_bytes_ + restart_offsets_.size(); }
 
-  // Appends the encoded list to `output`, and empties the builder. An empty list has no bytes.
-  void finish_list(Bytes& output);
+  // Returns the offset of the list in `output`, and begins the next one. An empty list has no
+  // bytes.
+  size_t finish_list();
 
  private:
-  Bytes entries_;
+  Bytes& output_;
+  size_t entry_bytes_ = 0;
   Bytes restart_offsets_;
   KeyBuffer last_key_;
   uint32_t entry_count_ = 0;

@@ -75,10 +75,10 @@ void SectionIndexBuilder::finish_index(Bytes& output) {
     writer.write_fixed(
         static_cast<uint16_t>(end * kRowShareScale / std::max(row_byte_ends_.back(), 1U)));
   }
-  for (EntryListBuilder* builder : {&separators_, &keys_, &cleared_ranges_}) {
-    Bytes list;
-    builder->finish_list(list);
+  for (EntryListBuilder* builder : {&separators_, &keys_, &cleared_ranges_}) builder->finish_list();
+  for (Bytes& list : lists_) {
     writer.write_bytes(list);
+    list.clear();
   }
   key_hashes_.clear();
   block_ends_.clear();

@@ -20,6 +20,8 @@ enum class FilterLevel : uint8_t {
 class SectionIndexBuilder {
  public:
   explicit SectionIndexBuilder(FilterLevel filter_level) : filter_level_(filter_level) {}
+  SectionIndexBuilder(const SectionIndexBuilder&) = delete;
+  SectionIndexBuilder& operator=(const SectionIndexBuilder&) = delete;
 
   // `common_size` is the size of the prefix that `key` shares with the previous row's key.
   void add_row_key(BytesView key, size_t common_size);
@@ -44,9 +46,10 @@ class SectionIndexBuilder {
   std::vector<uint64_t> key_hashes_;
   std::vector<uint32_t> block_ends_;
   std::vector<uint32_t> row_byte_ends_;
-  EntryListBuilder separators_;
-  EntryListBuilder keys_;
-  EntryListBuilder cleared_ranges_;
+  std::array<Bytes, 3> lists_;
+  EntryListBuilder separators_{lists_[0]};
+  EntryListBuilder keys_{lists_[1]};
+  EntryListBuilder cleared_ranges_{lists_[2]};
   bool has_key_prefixes_ = false;
 };
 

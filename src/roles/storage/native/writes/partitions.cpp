@@ -6,6 +6,11 @@ namespace {
 // The hidden bytes come from samples. At full weight their noise would cause early merges.
 constexpr double kHiddenByteWeight = 0.75;
 
+// A scan reads a block for each row of this size in any run, so changes of such rows cost only
+// space. They count with this weight, which halves their rewrites of the base run.
+constexpr uint64_t kMinLargeRowBytes = 4 * kKibibyte;
+constexpr double kLargeRowWeight = 0.5;
+
 // A merge of a partition leaves fewer slices than this.
 constexpr size_t kMaxUsualSliceCount = 4;
 
@@ -52,10 +57,13 @@ void add_slice(std::vector<Partition>& partitions, const Slice& slice, bool is_u
     if (first + 1 != partitions.end() && first[1].begin_key <= section.begin_key) ++first;
     const auto end = find_end(first, table.get_section_end_key(index));
     const double share = 1 / static_cast<double>(end - first);
+    const auto weight = static_cast<double>(section.get_weight());
+    const auto hidden_bytes = static_cast<double>(section.hidden_bytes);
+    const bool has_large_rows = section.row_bytes > kMinLargeRowBytes * section.row_count;
+    const double discount = has_large_rows ? 1 - kLargeRowWeight : 0;
     for (auto entry = std::max(first, slice_first); entry < std::min(end, slice_end); ++entry) {
-      (is_upper ? entry->upper_bytes : entry->middle_bytes) +=
-          share * static_cast<double>(section.get_weight());
-      entry->hidden_bytes += share * static_cast<double>(section.hidden_bytes);
+      (is_upper ? entry->upper_bytes : entry->middle_bytes) += share * weight * (1 - discount);
+      entry->hidden_bytes += share * (hidden_bytes - discount * std::min(hidden_bytes, weight));
       entry->key_list_bytes += share * section.key_list_bytes;
     }
     first = end - 1;

@@ -61,8 +61,7 @@ uint64_t TableBuilder::finish_block(size_t payload_offset, bool should_compress)
 }
 
 void TableBuilder::finish_row_block() {
-  const size_t offset = buffer_.size();
-  rows_.finish_list(buffer_);
+  const size_t offset = rows_.finish_list();
   finish_block(offset, format_.should_compress);
   SectionRecord& section = get_section();
   section.data_bytes += buffer_.size() - offset;

@@ -49,10 +49,10 @@ class TableBuilder {
 
   TableDirectory directory_;
   SectionIndexBuilder index_;
-  EntryListBuilder rows_;
+  Bytes buffer_;
+  EntryListBuilder rows_{buffer_};
   KeyBuffer last_key_;
   BlockEncoder encoder_;
-  Bytes buffer_;
   uint64_t written_bytes_ = 0;
   uint64_t weight_ = 0;
 };
