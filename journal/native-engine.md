@@ -102,4 +102,4 @@ two copies of their manifest.
 - A damaged directory of one table keeps the whole engine from opening.
 
 `EngineContract.FlippedBitInTheTailOfAFileNeverAborts/native` failed with `--gtest_random_seed` 4 and 5, because no flip made the opening fail. The test was wrong: with those
-seeds its one batch leaves no row, so the directory has only the two manifests, and a flip in one of them is harmless. It now writes 20 rows.
+seeds its one batch leaves no row, so the directory has only the two manifests, and a flip in one of them is harmless. It now first writes 20 rows that the batch cannot clear.

@@ -160,12 +160,16 @@ TEST_P(EngineContract, AbsentEngineIsCorruptUnlessItMayBeCreated) {
 // These bytes of a table hold the end of its properties block, its metaindex and its footer.
 TEST_P(EngineContract, FlippedBitInTheTailOfAFileNeverAborts) {
   constexpr uint64_t kTailBytes = 300;
-  // A drawn batch may only clear rows, and then its compaction leaves no table.
-  MutationList batch;
-  for (uint64_t number = 0; number < 20; ++number) {
-    batch.push_back({MutationType::set, make_key(number), draw_value(random_)});
+  {
+    // The drawn batch may only clear rows, so these, which it cannot clear, ensure a table.
+    MutationList batch;
+    for (uint64_t number = 2 * kKeyCount; number < 2 * kKeyCount + 20; ++number) {
+      batch.push_back({MutationType::set, make_key(number), "value"});
+    }
+    const std::shared_ptr<Engine> engine = create_engine();
+    ASSERT_TRUE(write_list(*engine, batch).is_ok());
+    write_batches(*engine, 1);
   }
-  ASSERT_TRUE(write_list(*create_engine(), batch).is_ok());
   int detection_count = 0;
   for (const std::string& path : device_.image.list_files()) {
     for (uint64_t distance = 1; distance <= kTailBytes; ++distance) {

@@ -33,7 +33,8 @@ TEST(NativeEntryList, SeeksAndStepsLikeASet) {
     EntryListBuilder builder(list);
     for (const Bytes& key : keys) builder.add_entry(EntryKind::value, key, key + "value");
     builder.finish_list();
-    EntryCursor cursor(list);
+    const IndexedEntryList indexed_list(list);
+    EntryCursor cursor = list_count % 2 == 0 ? EntryCursor(list) : EntryCursor(indexed_list);
     for (int seek_count = 0; seek_count < 100; ++seek_count) {
       const Bytes target = draw_key(random);
       const auto expected = keys.lower_bound(target);
@@ -46,6 +47,25 @@ TEST(NativeEntryList, SeeksAndStepsLikeASet) {
       if (cursor.is_valid()) ASSERT_EQ(cursor.get_key(), *std::prev(expected));
     }
     EXPECT_FALSE(cursor.is_malformed());
+  }
+}
+
+TEST(NativeKeyHeads, CountsLikeASearchOfTheKeys) {
+  Random random(1);
+  for (int list_count = 0; list_count < 500; ++list_count) {
+    const Bytes prefix(random.draw_boolean(0.2) ? 300 : random.draw_below(12), 'p');
+    std::vector<Bytes> keys;
+    for (const Bytes& key : draw_keys(random)) keys.push_back(prefix + key);
+    const KeyHeads heads(keys.size(), [&](size_t index) { return BytesView(keys[index]); });
+    for (int search_count = 0; search_count < 100; ++search_count) {
+      const size_t size =
+          random.draw_boolean(0.8) ? prefix.size() : random.draw_below(prefix.size() + 1);
+      const Bytes key = prefix.substr(0, size) + draw_key(random);
+      EXPECT_EQ(heads.count_preceding_keys(key, [&](size_t index) { return keys[index] < key; }),
+                std::ranges::lower_bound(keys, key) - keys.begin());
+      EXPECT_EQ(heads.count_preceding_keys(key, [&](size_t index) { return keys[index] <= key; }),
+                std::ranges::upper_bound(keys, key) - keys.begin());
+    }
   }
 }
 

@@ -41,13 +41,15 @@ class NativeEngine final : public Engine {
   Status open() { return store_.open(); }
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
-    return read_value(store_.get_current()->get_runs(), key, get_access(mode));
+    const std::shared_ptr<const RunSet> runs = store_.get_current();
+    return read_value(runs->get_runs(), key, get_access(mode), find_search_progress(*runs, {key}));
   }
 
   Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
                              RowVisitor visit) override {
-    return scan_runs(store_.get_current()->get_runs(), {range, is_reverse, get_access(mode)},
-                     visit);
+    const std::shared_ptr<const RunSet> runs = store_.get_current();
+    return scan_runs(runs->get_runs(), {range, is_reverse, get_access(mode)}, visit,
+                     find_search_progress(*runs, {range.begin, range.end, is_reverse ? "<" : ">"}));
   }
 
   std::optional<KeyRange> scan_to_unreadable_range(KeyRangeView range, RowVisitor visit) override {

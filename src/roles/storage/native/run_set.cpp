@@ -69,7 +69,11 @@ std::vector<Slice> remove_ranges(std::span<const Slice> slices,
 }
 
 Run::Run(uint64_t run_id, uint32_t run_tier, std::vector<Slice> run_slices)
-    : id(run_id), tier(run_tier), slices(std::move(run_slices)) {
+    : id(run_id),
+      tier(run_tier),
+      slices(std::move(run_slices)),
+      slice_end_heads(slices.size(),
+                      [this](size_t index) { return BytesView(slices[index].end); }) {
   BytesView previous_end;
   for (const Slice& slice : slices) {
     CIRRUS_ASSERT(previous_end <= slice.begin, "the slices of run {} overlap", id);
@@ -79,10 +83,14 @@ Run::Run(uint64_t run_id, uint32_t run_tier, std::vector<Slice> run_slices)
   }
 }
 
+size_t Run::count_slices_ending_by(BytesView key) const {
+  return slice_end_heads.count_preceding_keys(
+      key, [&](size_t index) { return !is_less(key, slices[index].end); });
+}
+
 const Slice* Run::find_slice(BytesView key) const {
-  const auto slice =
-      std::ranges::partition_point(slices, [key](const Slice& entry) { return entry.end <= key; });
-  return slice != slices.end() && slice->begin <= key ? &*slice : nullptr;
+  const size_t index = count_slices_ending_by(key);
+  return index < slices.size() && !is_less(key, slices[index].begin) ? &slices[index] : nullptr;
 }
 
 std::span<const Slice> Run::list_intersecting_slices(KeyRangeView range) const {
@@ -116,6 +124,8 @@ std::vector<std::shared_ptr<const Table>> RunSet::list_tables() const {
 }
 
 void RunSet::replace_run(uint64_t id, uint32_t tier, std::vector<Slice> slices) {
+  static constinit std::atomic<uint64_t> last_state_id = 0;
+  state_id_ = ++last_state_id;
   auto position = std::ranges::lower_bound(runs_, id, std::greater(), get_run_id);
   if (position != runs_.end() && (*position)->id == id) position = runs_.erase(position);
   if (!slices.empty()) runs_.insert(position, std::make_shared<Run>(id, tier, std::move(slices)));

@@ -41,6 +41,8 @@ std::vector<Slice> remove_ranges(std::span<const Slice> slices,
 struct Run {
   Run(uint64_t run_id, uint32_t run_tier, std::vector<Slice> run_slices);
 
+  // The index of the first slice with keys from `key` on.
+  size_t count_slices_ending_by(BytesView key) const;
   // Returns null if no slice contains `key`.
   const Slice* find_slice(BytesView key) const;
   std::span<const Slice> list_intersecting_slices(KeyRangeView range) const;
@@ -48,6 +50,7 @@ struct Run {
   uint64_t id = 0;    // A newer run has a higher one.
   uint32_t tier = 0;  // Of an upper run: how many merges of a full tier its rows have passed.
   std::vector<Slice> slices;
+  KeyHeads slice_end_heads;
   uint64_t weight = 0;
   bool has_cleared_ranges = false;
 };
@@ -64,6 +67,9 @@ class RunSet {
   RunSpan get_runs_below(uint64_t id) const { return id == 0 ? RunSpan() : get_runs(0, id - 1); }
 
   uint64_t get_weight() const;
+
+  // Differs between any two sets of this process that have different runs.
+  uint64_t get_state_id() const { return state_id_; }
 
   // One element for each table, in the order of their numbers.
   std::vector<std::shared_ptr<const Table>> list_tables() const;
@@ -83,6 +89,7 @@ class RunSet {
   void replace_run(uint64_t id, uint32_t tier, std::vector<Slice> slices);
 
   std::vector<std::shared_ptr<const Run>> runs_;
+  uint64_t state_id_ = 0;
 };
 
 // Estimates the weight of `runs` in `range` without I/O: each section counts wholly if its first

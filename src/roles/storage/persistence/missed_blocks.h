@@ -8,6 +8,14 @@
 
 namespace cirrus {
 
+// What an attempt has learned without the missed blocks, so that the next one need not search
+// again. The engine defines the meaning of the members.
+struct SearchProgress {
+  uint64_t search_id = 0;  // A hash of the engine's state and of the read.
+  uint64_t skipped_mask = 0;
+  Bytes key;
+};
+
 // The file blocks for whose lack the memory_only attempts at one engine read have failed. The
 // caller reads them asynchronously, and the next attempt finds them here. RocksDB's file
 // interface carries no context, so the files reach this object through get_current().
@@ -40,6 +48,8 @@ class MissedBlocks {
   // Replaces the previous request if it includes that one.
   void add_request(DirectRead request);
 
+  SearchProgress& get_search_progress() { return search_progress_; }
+
  private:
   // Bounds the memory of an engine read, and its count of attempts.
   static constexpr size_t kMaxRequestedBytes = 160 * kKibibyte;
@@ -49,6 +59,7 @@ class MissedBlocks {
   std::vector<DirectRead> requests_;
   std::vector<DirectRead> results_;
   size_t requested_bytes_ = 0;
+  SearchProgress search_progress_;
 };
 
 }  // namespace cirrus

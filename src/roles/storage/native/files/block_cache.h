@@ -14,33 +14,45 @@ namespace cirrus::native_engine {
 template <typename Block>
 class BlockCache {
  public:
+  // Holds a cached block. Only the cache accesses its members.
+  struct Slot {
+    std::shared_ptr<const Block> block;
+    bool is_referenced = false;
+  };
+
   explicit BlockCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }
 
-  // Returns null if the block is absent.
+  // These two return null if the block is absent.
   std::shared_ptr<const Block> find_block(BlockAddress address) {
     const std::scoped_lock lock(mutex_);
     const auto entry = entries_.find(address);
-    if (entry == entries_.end()) return nullptr;
-    entry->second.is_referenced = true;
-    return entry->second.block;
+    return entry == entries_.end() ? nullptr : use_slot(entry->second.get_slot());
+  }
+  std::shared_ptr<const Block> find_block(Slot& slot) {
+    const std::scoped_lock lock(mutex_);
+    return use_slot(slot);
   }
 
-  void insert_block(BlockAddress address, std::shared_ptr<const Block> block) {
+  // With a `slot` of its own, which must last until erase_block(), the caller finds the block
+  // without the cache misses of a hash table.
+  void insert_block(BlockAddress address, std::shared_ptr<const Block> block,
+                    Slot* slot = nullptr) {
     const size_t byte_count = block->size() + kEntryBytes;
     const std::scoped_lock lock(mutex_);
     if (byte_count > capacity_bytes_ || entries_.contains(address)) return;
     while (used_bytes_ + byte_count > capacity_bytes_) {
       const auto entry = entries_.find(queue_.front());
-      if (std::exchange(entry->second.is_referenced, false)) {
+      if (std::exchange(entry->second.get_slot().is_referenced, false)) {
         queue_.splice(queue_.end(), queue_, queue_.begin());
       } else {
         erase_entry(entry);
       }
     }
     used_bytes_ += byte_count;
-    entries_.emplace(address, Entry{std::move(block), queue_.insert(queue_.end(), address)});
+    Entry& entry = entries_[address] = {{}, slot, queue_.insert(queue_.end(), address)};
+    entry.get_slot() = {std::move(block)};
   }
 
   void erase_block(BlockAddress address) {
@@ -53,13 +65,20 @@ class BlockCache {
   static constexpr size_t kEntryBytes = 160;
 
   struct Entry {
-    std::shared_ptr<const Block> block;
+    Slot& get_slot() { return external_slot != nullptr ? *external_slot : own_slot; }
+
+    Slot own_slot;
+    Slot* external_slot = nullptr;
     std::list<BlockAddress>::iterator queue_position;
-    bool is_referenced = false;
   };
 
+  static const std::shared_ptr<const Block>& use_slot(Slot& slot) {
+    slot.is_referenced = true;
+    return slot.block;
+  }
+
   void erase_entry(HashMap<BlockAddress, Entry>::iterator entry) {
-    used_bytes_ -= entry->second.block->size() + kEntryBytes;
+    used_bytes_ -= std::exchange(entry->second.get_slot(), {}).block->size() + kEntryBytes;
     queue_.erase(entry->second.queue_position);
     entries_.erase(entry);
   }

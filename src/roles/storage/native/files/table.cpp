@@ -73,8 +73,11 @@ Table::Table(TableContext& context, TableRecord record, std::unique_ptr<TableInp
     : context_(context),
       record_(record),
       input_(std::move(input)),
-      directory_(std::move(directory)) {
+      directory_(std::move(directory)),
+      section_heads_(get_section_count(),
+                     [this](size_t index) { return BytesView(get_section(index).begin_key); }) {
   directory_.sections.shrink_to_fit();
+  index_slots_.resize(get_section_count());
   totals_.reserve(get_section_count() + 1);
   totals_.emplace_back();
   for (const SectionRecord& section : directory_.sections) {
@@ -82,8 +85,10 @@ Table::Table(TableContext& context, TableRecord record, std::unique_ptr<TableInp
     totals_.push_back({totals.file_bytes + section.data_bytes + section.index_bytes,
                        totals.row_bytes + section.row_bytes, totals.weight + section.get_weight()});
     has_cleared_ranges_ |= section.cleared_range_count > 0;
-    memory_bytes_ += sizeof(section) + sizeof(totals) + section.begin_key.size();
+    memory_bytes_ +=
+        sizeof(section) + sizeof(totals) + sizeof(index_slots_[0]) + section.begin_key.size();
   }
+  memory_bytes_ += section_heads_.get_memory_bytes();
   context_.directory_bytes += memory_bytes_;
 }
 
@@ -95,14 +100,15 @@ Table::~Table() {
 }
 
 size_t Table::find_section(BytesView key) const {
-  const auto is_at_or_before = [key](const SectionRecord& entry) { return entry.begin_key <= key; };
-  return std::ranges::partition_point(directory_.sections, is_at_or_before) -
-         directory_.sections.begin() - 1;
+  const auto is_at_or_before = [&](size_t index) {
+    return !is_less(key, get_section(index).begin_key);
+  };
+  return section_heads_.count_preceding_keys(key, is_at_or_before) - 1;
 }
 
 size_t Table::count_sections_before(BytesView key) const {
-  const auto is_before = [key](const SectionRecord& entry) { return entry.begin_key < key; };
-  return std::ranges::partition_point(directory_.sections, is_before) - directory_.sections.begin();
+  const auto is_before = [&](size_t index) { return is_less(get_section(index).begin_key, key); };
+  return section_heads_.count_preceding_keys(key, is_before);
 }
 
 FileExtent Table::get_index_extent(size_t section) const {
@@ -111,14 +117,15 @@ FileExtent Table::get_index_extent(size_t section) const {
 }
 
 Result<std::shared_ptr<const SectionIndex>> Table::load_index(size_t section, Access access) const {
+  if (auto cached = context_.indexes.find_block(index_slots_[section])) return cached;
   const FileExtent extent = get_index_extent(section);
-  const BlockAddress address{record_.number, extent.begin};
-  if (auto cached = context_.indexes.find_block(address)) return cached;
   ReadBuffer buffer;
   const Result<BytesView> block = read_extent(extent, access, buffer);
   CIRRUS_RETURN_IF_ERROR(block);
   Result<std::shared_ptr<const SectionIndex>> index = decode_index(section, *block);
-  if (index.is_ok() && access != Access::compaction) context_.indexes.insert_block(address, *index);
+  if (index.is_ok() && access != Access::compaction) {
+    context_.indexes.insert_block({record_.number, extent.begin}, *index, &index_slots_[section]);
+  }
   return index;
 }
 

@@ -87,6 +87,8 @@ class Table {
   TableRecord record_;
   std::unique_ptr<TableInput> input_;
   TableDirectory directory_;
+  KeyHeads section_heads_;
+  mutable std::vector<BlockCache<SectionIndex>::Slot> index_slots_;
   std::vector<Totals> totals_;
   size_t memory_bytes_ = sizeof(Table);
   bool has_cleared_ranges_ = false;

@@ -30,12 +30,14 @@ inline size_t count_common_bytes(BytesView left, BytesView right) {
   return count;
 }
 
-// `left < right` without a call, which costs more than comparing short keys.
-inline bool is_less(BytesView left, BytesView right) {
+// `left <=> right` without a call, which costs more than comparing short keys.
+[[gnu::always_inline]] inline std::strong_ordering compare_keys(BytesView left, BytesView right) {
   const size_t count = count_common_bytes(left, right);
-  if (count == left.size() || count == right.size()) return left.size() < right.size();
-  return static_cast<uint8_t>(left[count]) < static_cast<uint8_t>(right[count]);
+  if (count == left.size() || count == right.size()) return left.size() <=> right.size();
+  return static_cast<uint8_t>(left[count]) <=> static_cast<uint8_t>(right[count]);
 }
+
+inline bool is_less(BytesView left, BytesView right) { return compare_keys(left, right) < 0; }
 
 // Holds one key, without an allocation unless the key is long.
 class KeyBuffer {

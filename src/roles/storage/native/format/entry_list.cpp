@@ -18,20 +18,44 @@ char* write_varint(char* output, uint64_t value) {
   return output + protozero::add_varint_to_buffer(output, value);
 }
 
-[[gnu::always_inline]] inline uint64_t read_short_varint(Reader& reader) {
-  const BytesView input = reader.get_remaining();
-  if (input.empty() || static_cast<uint8_t>(input[0]) >= 0x80) return reader.read_varint();
-  reader = Reader(input.substr(1));
-  return static_cast<uint8_t>(input[0]);
+// Removes a varint from `input`. Returns false if it is malformed.
+[[gnu::always_inline]] inline bool read_varint(BytesView& input, uint64_t& value) {
+  constexpr size_t kMaxByteCount = 5;
+  if (!input.empty() && static_cast<uint8_t>(input[0]) < 0x80) [[likely]] {
+    value = static_cast<uint8_t>(input[0]);
+    input.remove_prefix(1);
+    return true;
+  }
+  value = 0;
+  for (size_t index = 0; index < std::min(input.size(), kMaxByteCount); ++index) {
+    const auto byte = static_cast<uint8_t>(input[index]);
+    value |= uint64_t{byte & 0x7fU} << (7 * index);
+    if (byte < 0x80) {
+      input.remove_prefix(index + 1);
+      return true;
+    }
+  }
+  return false;
 }
 
-// The key of the first entry of `entries`, which shares no bytes; empty if that is malformed.
-BytesView get_restart_key(BytesView entries) {
-  Reader reader(entries);
-  read_short_varint(reader);
-  const uint64_t header = read_short_varint(reader);
-  if (has_value(get_header_kind(header))) reader.read_varint();
-  return reader.read_raw(header >> kKindBitCount);
+// Replaces `entry` by the next one, which it removes from `input`. Returns false if that is
+// malformed. An empty `entry` precedes a restart point.
+[[gnu::always_inline]] inline bool decode_entry(BytesView& input, EncodedEntry& entry) {
+  uint64_t shared_size = 0;
+  uint64_t header = 0;
+  uint64_t value_size = 0;
+  if (!read_varint(input, shared_size) || !read_varint(input, header)) return false;
+  const EntryKind kind = get_header_kind(header);
+  if (has_value(kind) && !read_varint(input, value_size)) return false;
+  const uint64_t suffix_size = header >> kKindBitCount;
+  if (suffix_size + value_size > input.size() ||
+      shared_size > entry.shared_size + entry.suffix.size()) {
+    return false;
+  }
+  entry = {
+      shared_size, kind, {input.data(), suffix_size}, {input.data() + suffix_size, value_size}};
+  input.remove_prefix(suffix_size + value_size);
+  return true;
 }
 
 }  // namespace
@@ -65,86 +89,83 @@ size_t EntryListBuilder::finish_list() {
   return offset;
 }
 
-void EntryCursor::reset(BytesView list) {
-  entry_count_ = 0;
-  index_ = 0;
-  is_malformed_ = !list.empty();
+EntryList::EntryList(BytesView list) : is_malformed(!list.empty()) {
   if (list.size() < sizeof(uint32_t)) return;
   const size_t size = list.size() - sizeof(uint32_t);
-  const size_t entry_count = load_integer<uint32_t>(list.substr(size), 0);
-  const size_t restart_bytes = (entry_count - 1) / kRestartInterval * sizeof(uint32_t);
-  if (entry_count == 0 || restart_bytes > size) return;
-  is_malformed_ = false;
-  entry_count_ = entry_count;
-  entries_ = list.substr(0, size - restart_bytes);
-  restart_offsets_ = list.substr(entries_.size(), restart_bytes);
+  const size_t count = load_integer<uint32_t>(list.substr(size), 0);
+  const size_t restart_bytes = (count - 1) / kRestartInterval * sizeof(uint32_t);
+  if (count == 0 || restart_bytes > size) return;
+  is_malformed = false;
+  entry_count = count;
+  entries = list.substr(0, size - restart_bytes);
+  restart_offsets = list.substr(entries.size(), restart_bytes);
 }
 
-bool EntryCursor::report_malformed_list() {
-  is_malformed_ = true;
-  entry_count_ = 0;
+size_t EntryList::get_restart_count() const {
+  return (entry_count + kRestartInterval - 1) / kRestartInterval;
+}
+
+BytesView EntryList::find_restart_entry(size_t restart_index) const {
+  if (restart_index == 0) return entries;
+  const size_t offset = load_integer<uint32_t>(restart_offsets, restart_index - 1);
+  return entries.substr(std::min(offset, entries.size()));
+}
+
+BytesView EntryList::get_restart_key(size_t restart_index) const {
+  BytesView input = find_restart_entry(restart_index);
+  EncodedEntry entry;
+  return decode_entry(input, entry) ? entry.suffix : BytesView();
+}
+
+IndexedEntryList::IndexedEntryList(BytesView list)
+    : EntryList(list),
+      restart_heads(get_restart_count(), [this](size_t index) { return get_restart_key(index); }) {}
+
+void EntryCursor::report_malformed_list() {
+  list_.is_malformed = true;
+  list_.entry_count = 0;
   index_ = 0;
-  return false;
 }
 
-[[gnu::always_inline]] inline bool EntryCursor::decode_next_entry() {
-  Reader reader(entries_.substr(next_offset_));
-  const size_t previous_size = entry_.shared_size + entry_.suffix.size();
-  entry_.shared_size = read_short_varint(reader);
-  const uint64_t header = read_short_varint(reader);
-  entry_.kind = get_header_kind(header);
-  const uint64_t value_size = has_value(entry_.kind) ? reader.read_varint() : 0;
-  entry_.suffix = reader.read_raw(header >> kKindBitCount);
-  entry_.value = reader.read_raw(value_size);
-  next_offset_ = entries_.size() - reader.get_remaining().size();
-  return (!reader.has_failed() && entry_.shared_size <= previous_size) || report_malformed_list();
-}
-
-BytesView EntryCursor::find_restart_entry(size_t restart_index) const {
-  if (restart_index == 0) return entries_;
-  const size_t offset = load_integer<uint32_t>(restart_offsets_, restart_index - 1);
-  return entries_.substr(std::min(offset, entries_.size()));
-}
-
-bool EntryCursor::decode_restart_entry(size_t restart_index) {
-  index_ = restart_index * kRestartInterval;
-  next_offset_ = entries_.size() - find_restart_entry(restart_index).size();
-  entry_ = {};
-  return decode_next_entry();
-}
-
-void EntryCursor::seek(BytesView key) {
-  if (entry_count_ == 0) return;
-  size_t low = 0;
-  for (size_t high = (entry_count_ - 1) / kRestartInterval; low < high;) {
-    const size_t middle = (low + high + 1) / 2;
-    // One of these is the next probe, and in a list of keys each probe is a cache miss.
-    __builtin_prefetch(find_restart_entry((low + middle) / 2).data());
-    __builtin_prefetch(find_restart_entry((middle + high + 1) / 2).data());
-    if (is_less(key, get_restart_key(find_restart_entry(middle)))) {
-      high = middle - 1;
-    } else {
-      low = middle;
-    }
+size_t EntryCursor::find_restart_point(BytesView key) const {
+  const auto is_preceding = [&](size_t index) {
+    return !is_less(key, list_.get_restart_key(index));
+  };
+  if (restart_heads_ != nullptr) {
+    return std::max<size_t>(restart_heads_->count_preceding_keys(key, is_preceding), 1) - 1;
   }
-  if (!decode_restart_entry(low)) return;
+  const auto indexes = std::views::iota(size_t{1}, list_.get_restart_count());
+  return std::ranges::partition_point(indexes, is_preceding) - indexes.begin();
+}
+
+// The loop keeps its state in local variables, which the compiler holds in registers.
+void EntryCursor::seek(BytesView key) {
+  if (list_.entry_count == 0) return;
+  const size_t restart_index = find_restart_point(key);
+  size_t index = restart_index * kRestartInterval;
+  BytesView input = list_.find_restart_entry(restart_index);
+  __builtin_prefetch(input.data() + std::min<size_t>(input.size(), 64));
+  EncodedEntry entry;
   // The previous entry is below `key`, and has its first `matched_size` bytes. So an entry that
   // shares more with the previous one is below `key` too.
-  for (size_t matched_size = 0;;) {
-    if (entry_.shared_size <= matched_size) {
-      const BytesView remainder = key.substr(entry_.shared_size);
-      const size_t count = count_common_bytes(entry_.suffix, remainder);
-      if (count == remainder.size()) break;
-      if (count < entry_.suffix.size() &&
-          static_cast<uint8_t>(entry_.suffix[count]) > static_cast<uint8_t>(remainder[count])) {
-        break;
-      }
-      matched_size = entry_.shared_size + count;
+  for (size_t matched_size = 0; index < list_.entry_count; ++index) {
+    if (!decode_entry(input, entry)) return report_malformed_list();
+    if (entry.shared_size > matched_size) continue;
+    const BytesView remainder = key.substr(entry.shared_size);
+    const size_t count = count_common_bytes(entry.suffix, remainder);
+    if (count == remainder.size()) break;
+    if (count < entry.suffix.size() &&
+        static_cast<uint8_t>(entry.suffix[count]) > static_cast<uint8_t>(remainder[count])) {
+      break;
     }
-    if (++index_ == entry_count_ || !decode_next_entry()) return;
+    matched_size = entry.shared_size + count;
   }
-  key_.assign(key.substr(0, entry_.shared_size));
-  key_.replace_suffix(entry_.shared_size, entry_.suffix);
+  index_ = index;
+  if (!is_valid()) return;
+  next_entries_ = input;
+  entry_ = entry;
+  key_.assign(key.substr(0, entry.shared_size));
+  key_.replace_suffix(entry.shared_size, entry.suffix);
 }
 
 void EntryCursor::seek_after(BytesView key) {
@@ -154,14 +175,19 @@ void EntryCursor::seek_after(BytesView key) {
 
 void EntryCursor::seek_to_index(size_t index) {
   index_ = index;
-  if (!is_valid() || !decode_restart_entry(index / kRestartInterval)) return;
+  if (!is_valid()) return;
+  index_ -= index % kRestartInterval;
+  next_entries_ = list_.find_restart_entry(index / kRestartInterval);
+  entry_ = {};
+  if (!decode_entry(next_entries_, entry_)) return report_malformed_list();
   key_.assign(entry_.suffix);
   while (is_valid() && index_ < index) move_to_next();
 }
 
 void EntryCursor::move_to_next() {
-  if (++index_ >= entry_count_ || !decode_next_entry()) return;
-  if (is_less(get_key().substr(entry_.shared_size), entry_.suffix)) {
+  if (++index_ >= list_.entry_count) return;
+  if (decode_entry(next_entries_, entry_) &&
+      is_less(get_key().substr(entry_.shared_size), entry_.suffix)) {
     key_.replace_suffix(entry_.shared_size, entry_.suffix);
   } else {
     report_malformed_list();

@@ -3,7 +3,7 @@
 // A sorted list of keys with optional values, which is searched in its encoded form. Each key omits
 // the prefix that it shares with the previous one, except at a restart point.
 
-#include "roles/storage/native/format/buffers.h"
+#include "roles/storage/native/format/key_heads.h"
 
 namespace cirrus::native_engine {
 
@@ -37,14 +37,48 @@ class EntryListBuilder {
   uint32_t entry_count_ = 0;
 };
 
-// Reads an encoded list, which may be malformed. The list must outlive the cursor's use.
+// The parts of an encoded list, which may be malformed. It does not own the bytes.
+struct EntryList {
+  EntryList() = default;
+  explicit EntryList(BytesView list);
+
+  bool is_empty() const { return entry_count == 0 && !is_malformed; }
+  size_t get_restart_count() const;
+  // The entries from a restart point on.
+  BytesView find_restart_entry(size_t restart_index) const;
+  // Empty if the entry is malformed.
+  BytesView get_restart_key(size_t restart_index) const;
+
+  BytesView entries;
+  BytesView restart_offsets;
+  size_t entry_count = 0;
+  bool is_malformed = false;
+};
+
+// A list that stays in memory for many searches.
+struct IndexedEntryList : EntryList {
+  IndexedEntryList() = default;
+  explicit IndexedEntryList(BytesView list);
+
+  KeyHeads restart_heads;
+};
+
+struct EncodedEntry {
+  size_t shared_size = 0;
+  EntryKind kind = EntryKind::key_only;
+  BytesView suffix;
+  BytesView value;
+};
+
+// Reads a list, which must outlive the cursor's use.
 class EntryCursor {
  public:
   EntryCursor() = default;
-  explicit EntryCursor(BytesView list) { reset(list); }
+  explicit EntryCursor(const auto& list) { reset(list); }
 
   // A seek must follow.
-  void reset(BytesView list);
+  void reset(BytesView list) { reset(EntryList(list), nullptr); }
+  void reset(const IndexedEntryList& list) { reset(list, &list.restart_heads); }
 
   // Moves to the first key at or after `key`, or past the last entry.
   void seek(BytesView key);
@@ -57,9 +91,9 @@ class EntryCursor {
   // It also moves from past the last entry to the last one.
   void move_to_previous() { seek_to_index(index_ - 1); }
 
-  bool is_valid() const { return index_ < entry_count_; }
+  bool is_valid() const { return index_ < list_.entry_count; }
   // A malformed list appears empty from the first defect on.
-  bool is_malformed() const { return is_malformed_; }
+  bool is_malformed() const { return list_.is_malformed; }
 
   size_t get_index() const { return index_; }
   EntryKind get_kind() const { return entry_.kind; }
@@ -67,27 +101,21 @@ class EntryCursor {
   BytesView get_value() const { return entry_.value; }
 
  private:
-  struct EncodedEntry {
-    size_t shared_size = 0;
-    EntryKind kind = EntryKind::key_only;
-    BytesView suffix;
-    BytesView value;
-  };
+  void reset(const EntryList& list, const KeyHeads* restart_heads) {
+    list_ = list;
+    restart_heads_ = restart_heads;
+    index_ = 0;
+  }
 
-  // The entries from a restart point on.
-  BytesView find_restart_entry(size_t restart_index) const;
+  // The last restart point whose key is at most `key`, or else the first one.
+  size_t find_restart_point(BytesView key) const;
 
-  // These two decode into `entry_`, and return false if the list is malformed.
-  bool decode_next_entry();
-  bool decode_restart_entry(size_t restart_index);
-  bool report_malformed_list();
+  void report_malformed_list();
 
-  BytesView entries_;
-  BytesView restart_offsets_;
-  size_t entry_count_ = 0;
+  EntryList list_;
+  const KeyHeads* restart_heads_ = nullptr;
   size_t index_ = 0;
-  size_t next_offset_ = 0;
-  bool is_malformed_ = false;
+  BytesView next_entries_;
   EncodedEntry entry_;
   KeyBuffer key_;
 };

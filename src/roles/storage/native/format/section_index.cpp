@@ -39,7 +39,7 @@ Bytes make_bloom_filter(const std::vector<uint64_t>& hashes) {
 }
 
 // Returns the entry count, or nothing unless the keys increase and `is_valid` accepts each entry.
-std::optional<size_t> count_sorted_entries(BytesView list, auto is_valid) {
+std::optional<size_t> count_sorted_entries(const IndexedEntryList& list, auto is_valid) {
   EntryCursor cursor(list);
   KeyBuffer previous_key;
   for (cursor.seek_to_index(0); cursor.is_valid(); cursor.move_to_next()) {
@@ -92,9 +92,10 @@ bool SectionIndex::decode(uint32_t data_bytes) {
   const size_t block_count = std::min<uint64_t>(reader.read_varint(), encoded_.size());
   block_ends_ = reader.read_raw(block_count * sizeof(uint32_t));
   row_shares_ = reader.read_raw(block_count * sizeof(uint16_t));
-  separators_ = reader.read_bytes();
-  keys_ = reader.read_bytes();
-  cleared_ranges_ = reader.read_bytes();
+  separators_ = IndexedEntryList(reader.read_bytes());
+  keys_ = IndexedEntryList(reader.read_bytes());
+  cleared_ranges_ = IndexedEntryList(reader.read_bytes());
+  has_cleared_ranges_ = !cleared_ranges_.is_empty();
   if (reader.has_failed() || !reader.is_at_end() || bloom_filter_.size() % kBloomLineBytes != 0 ||
       get_block_offset(block_count) != data_bytes) {
     return false;
@@ -112,13 +113,19 @@ bool SectionIndex::decode(uint32_t data_bytes) {
          count_sorted_entries(cleared_ranges_, is_next_range).has_value();
 }
 
+size_t SectionIndex::size() const {
+  return sizeof(*this) + encoded_.size() + keys_.restart_heads.get_memory_bytes() +
+         separators_.restart_heads.get_memory_bytes() +
+         cleared_ranges_.restart_heads.get_memory_bytes();
+}
+
 bool SectionIndex::may_contain(BytesView key, uint64_t key_hash) const {
   if (bloom_filter_.empty()) return !block_ends_.empty();
   const auto is_set = [&](size_t index, int mask) { return (bloom_filter_[index] & mask) != 0; };
   if (block_ends_.empty() || !visit_bloom_probes(bloom_filter_.size(), key_hash, is_set)) {
     return false;
   }
-  if (keys_.empty()) return true;
+  if (keys_.is_empty()) return true;
   EntryCursor keys(keys_);
   keys.seek(key);
   if (keys.is_valid() && keys.get_key() == key) return true;
@@ -128,7 +135,7 @@ bool SectionIndex::may_contain(BytesView key, uint64_t key_hash) const {
 }
 
 bool SectionIndex::is_cleared(BytesView key) const {
-  if (cleared_ranges_.empty()) return false;
+  if (!has_cleared_ranges_) return false;
   EntryCursor ranges(cleared_ranges_);
   ranges.seek_after(key);
   return ranges.is_valid() && ranges.get_value() <= key;

@@ -62,7 +62,7 @@ class SectionIndex {
   // It must succeed before any other call. `data_bytes` is the size of the section's blocks.
   [[nodiscard]] bool decode(uint32_t data_bytes);
 
-  size_t size() const { return sizeof(*this) + encoded_.size(); }
+  size_t size() const;
 
   // False only if the section has no row with `key`, whose compute_checksum() is `key_hash`.
   bool may_contain(BytesView key, uint64_t key_hash) const;
@@ -80,19 +80,20 @@ class SectionIndex {
 
   // Entry lists. Separator N lies between blocks N and N + 1. A cleared range has its end as the
   // key and its begin as the value, and hides the rows of older runs only.
-  BytesView get_separators() const { return separators_; }
-  BytesView get_keys() const { return keys_; }
-  BytesView get_cleared_ranges() const { return cleared_ranges_; }
+  const IndexedEntryList& get_separators() const { return separators_; }
+  const IndexedEntryList& get_keys() const { return keys_; }
+  const IndexedEntryList& get_cleared_ranges() const { return cleared_ranges_; }
   bool has_key_prefixes() const { return has_key_prefixes_; }
 
  private:
   BytesView bloom_filter_;
-  BytesView keys_;
-  BytesView separators_;
   BytesView block_ends_;
-  BytesView row_shares_;
-  BytesView cleared_ranges_;
   bool has_key_prefixes_ = false;
+  bool has_cleared_ranges_ = false;  // In the cache line that each lookup reads.
+  IndexedEntryList keys_;
+  IndexedEntryList separators_;
+  IndexedEntryList cleared_ranges_;
+  BytesView row_shares_;
   Bytes encoded_;
 };
 

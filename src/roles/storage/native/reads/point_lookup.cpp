@@ -15,18 +15,27 @@ Result<AtomicOperationList> decode_operands(BytesView operands) {
 
 }  // namespace
 
-Status visit_versions(RunSpan runs, BytesView key, Access access, VersionVisitor visit) {
+Status visit_versions(RunSpan runs, BytesView key, Access access, VersionVisitor visit,
+                      SearchProgress* progress) {
   const uint64_t key_hash = compute_checksum(key);
   BlockReader reader;
-  for (const auto& run : runs) {
-    const Slice* slice = run->find_slice(key);
-    if (slice == nullptr) continue;
+  uint64_t unused_mask = 0;
+  uint64_t& skipped_mask = progress != nullptr ? progress->skipped_mask : unused_mask;
+  for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
+    const uint64_t run_bit = get_mask_bit(run_index);
+    if ((skipped_mask & run_bit) != 0) continue;
+    const Slice* slice = runs[run_index]->find_slice(key);
+    if (slice == nullptr) {
+      skipped_mask |= run_bit;
+      continue;
+    }
     const Table& table = *slice->table;
     const size_t section = table.find_section(key);
     const Result<std::shared_ptr<const SectionIndex>> loaded = table.load_index(section, access);
     CIRRUS_RETURN_IF_ERROR(loaded);
     const SectionIndex& index = **loaded;
-    if (index.may_contain(key, key_hash)) {
+    const bool may_have_row = index.may_contain(key, key_hash);
+    if (may_have_row) {
       const size_t block = index.find_block(key);
       const FileExtent extent = get_block_extent(table, section, index, block, block);
       const Result<BytesView> payload = reader.read_block(table, extent, extent, access, true);
@@ -38,19 +47,23 @@ Status visit_versions(RunSpan runs, BytesView key, Access access, VersionVisitor
         break;
       }
     }
-    if (index.is_cleared(key) && !visit(EntryKind::key_only, {})) break;
+    const bool is_cleared = index.is_cleared(key);
+    if (is_cleared && !visit(EntryKind::key_only, {})) break;
+    if (!may_have_row && !is_cleared) skipped_mask |= run_bit;
   }
   return {};
 }
 
-Result<std::optional<Bytes>> read_value(RunSpan runs, BytesView key, Access access) {
+Result<std::optional<Bytes>> read_value(RunSpan runs, BytesView key, Access access,
+                                        SearchProgress* progress) {
   std::optional<Bytes> value;
   Bytes operands;
-  CIRRUS_RETURN_IF_ERROR(visit_versions(runs, key, access, [&](EntryKind kind, BytesView bytes) {
+  const auto add_version = [&](EntryKind kind, BytesView bytes) {
     if (kind == EntryKind::value) value.emplace(bytes);
     if (kind == EntryKind::operands) operands.insert(0, bytes);
     return kind == EntryKind::operands;
-  }));
+  };
+  CIRRUS_RETURN_IF_ERROR(visit_versions(runs, key, access, add_version, progress));
   if (operands.empty()) return value;
   return apply_operands(operands, std::move(value));
 }

@@ -11,8 +11,9 @@ constexpr size_t kMaxBlockingDeletionCount = 64'000;
 
 }  // namespace
 
-Result<KeyRange> scan_runs(RunSpan runs, const ScanOptions& options, RowVisitor visit) {
-  RunMerger merger(runs, options, true);
+Result<KeyRange> scan_runs(RunSpan runs, const ScanOptions& options, RowVisitor visit,
+                           SearchProgress* progress) {
+  RunMerger merger(runs, options, true, progress);
   for (size_t deletion_count = 0; merger.move_to_next();) {
     if (merger.get_kind() == EntryKind::value) {
       deletion_count = 0;

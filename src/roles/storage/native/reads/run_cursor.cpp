@@ -54,7 +54,7 @@ Status RunCursor::resolve() {
     seek_cleared_range();
     return {};
   }
-  if (index_->get_keys().empty() || options_.access == Access::compaction) return load_block();
+  if (index_->get_keys().is_empty() || options_.access == Access::compaction) return load_block();
   if (unloaded_skip_count_ > kMaxUnloadedSkipCount) {
     // The scan may need no row of this block, so its damage is no failure yet.
     const Status status = load_block();
@@ -85,9 +85,8 @@ Status RunCursor::enter_section() {
   const BytesView position = position_.get_view();
   index_ = nullptr;
   window_last_block_.reset();
-  auto slice = std::ranges::partition_point(run_.slices, [&](const Slice& entry) {
-    return is_reverse ? entry.begin < position : entry.end <= position;
-  });
+  auto slice = run_.slices.begin() + static_cast<ptrdiff_t>(run_.count_slices_ending_by(position));
+  if (is_reverse && slice != run_.slices.end() && slice->begin < position) ++slice;
   if (slice == (is_reverse ? run_.slices.begin() : run_.slices.end())) {
     stage_ = Stage::finished;
     return {};
@@ -102,9 +101,11 @@ Status RunCursor::enter_section() {
   section_ =
       is_reverse ? table_->count_sections_before(position) - 1 : table_->find_section(position);
   const SectionRecord& section = table_->get_section(section_);
-  limit_ = is_reverse ? std::max<BytesView>({options_.range.begin, slice->begin, section.begin_key})
-                      : std::min<BytesView>({options_.range.end, slice->end,
-                                             table_->get_section_end_key(section_)});
+  limit_ =
+      is_reverse
+          ? std::max<BytesView>({options_.range.begin, slice->begin, section.begin_key}, is_less)
+          : std::min<BytesView>(
+                {options_.range.end, slice->end, table_->get_section_end_key(section_)}, is_less);
   if ((stream_ == Stream::rows ? section.row_count : section.cleared_range_count) == 0) {
     set_position(limit_);
     return {};
@@ -146,6 +147,7 @@ void RunCursor::apply_key_list() {
 }
 
 Status RunCursor::load_block() {
+  has_needed_entries_ = true;
   const BytesView position = position_.get_view();
   options_.is_reverse ? separators_.seek(position) : separators_.seek_after(position);
   block_ = separators_.get_index();
@@ -190,7 +192,7 @@ FileExtent RunCursor::choose_window() {
     budget_bytes = max_bytes;
   }
   // A short scan finds few rows in a run with a key list.
-  if (window_count_++ == 0 && !index_->get_keys().empty() &&
+  if (window_count_++ == 0 && !index_->get_keys().is_empty() &&
       options_.access != Access::compaction) {
     budget_bytes = 0;
   }
@@ -222,7 +224,7 @@ void RunCursor::accept_row() {
   if (entries_.is_valid()) {
     key_ = entries_.get_key();
     stage_ = Stage::loaded;
-    if (options_.is_reverse ? key_ < limit_ : key_ >= limit_) advance_position(limit_);
+    if (is_less(key_, limit_) == options_.is_reverse) advance_position(limit_);
     return;
   }
   if (entries_.is_malformed()) {
@@ -257,7 +259,8 @@ void RunCursor::accept_cleared_range() {
   key_ = options_.is_reverse ? std::min(entries_.get_key(), position_.get_view())
                              : std::max(entries_.get_value(), position_.get_view());
   stage_ = Stage::loaded;
-  if (!options_.is_before(key_, limit_)) advance_position(limit_);
+  if (!options_.is_before(key_, limit_)) return advance_position(limit_);
+  has_needed_entries_ = true;
 }
 
 BytesView RunCursor::get_cleared_range_stop() const {

@@ -9,7 +9,7 @@ namespace cirrus::native_engine {
 struct ScanOptions {
   // Whether the scan reaches `left` before `right`.
   bool is_before(BytesView left, BytesView right) const {
-    return is_reverse ? right < left : left < right;
+    return is_reverse ? is_less(right, left) : is_less(left, right);
   }
   BytesView get_start() const { return is_reverse ? range.end : range.begin; }
   BytesView get_stop() const { return is_reverse ? range.begin : range.end; }
@@ -32,6 +32,8 @@ class RunCursor {
   Stream get_stream() const { return stream_; }
   bool is_loaded() const { return stage_ == Stage::loaded; }
   bool is_finished() const { return stage_ == Stage::finished; }
+  // Whether the cursor has ever requested a block of rows, or loaded a cleared range.
+  bool has_needed_entries() const { return has_needed_entries_; }
 
   // Of a loaded cleared range, this is the bound that the scan reaches first.
   BytesView get_key() const { return is_loaded() ? key_ : position_.get_view(); }
@@ -76,6 +78,7 @@ class RunCursor {
   const ScanOptions& options_;
   Stream stream_;
   Stage stage_ = Stage::seeking;
+  bool has_needed_entries_ = false;
   // The scan continues at this key, or in reverse below it.
   KeyBuffer position_;
   BytesView key_;

@@ -6,8 +6,8 @@ namespace cirrus::native_engine {
 
 using Stream = RunCursor::Stream;
 
-RunMerger::RunMerger(RunSpan runs, ScanOptions options, bool is_oldest)
-    : options_(options), is_oldest_(is_oldest) {
+RunMerger::RunMerger(RunSpan runs, ScanOptions options, bool is_oldest, SearchProgress* progress)
+    : options_(options), is_oldest_(is_oldest), progress_(progress) {
   const auto has_ranges = [](const auto& run) { return run->has_cleared_ranges; };
   cursors_.reserve(runs.size() + std::ranges::count_if(runs, has_ranges));
   order_.reserve(cursors_.capacity());
@@ -16,12 +16,16 @@ RunMerger::RunMerger(RunSpan runs, ScanOptions options, bool is_oldest)
     if (!run->has_cleared_ranges) continue;
     order_.push_back(&cursors_.emplace_back(*run, Stream::cleared_ranges, options_));
   }
+  for (uint64_t mask = progress == nullptr ? 0 : progress->skipped_mask; mask != 0;
+       mask &= mask - 1) {
+    cursors_.at(std::countr_zero(mask)).skip_to(progress->key);
+  }
   restore_order(order_.size());
 }
 
 // In reverse, a cleared range begins just below its key, and so after all rows with that key.
 bool RunMerger::is_before(const RunCursor* left, const RunCursor* right) const {
-  const int order = left->get_key().compare(right->get_key());
+  const std::strong_ordering order = compare_keys(left->get_key(), right->get_key());
   if (order != 0) return (order < 0) != options_.is_reverse;
   if (options_.is_reverse && left->get_stream() != right->get_stream()) {
     return left->get_stream() == Stream::rows;
@@ -55,7 +59,7 @@ void RunMerger::skip_current_entry() {
       if (options_.is_before(value_, cursor->get_key())) break;
       if (cursor > first) cursor->skip_to(value_);
     } else {
-      if (cursor->get_key() != key_) break;
+      if (compare_keys(cursor->get_key(), key_) != 0) break;
       if (cursor->get_stream() == Stream::rows) cursor->skip_row(key_);
     }
   }
@@ -77,7 +81,10 @@ bool RunMerger::move_to_next() {
       if (Status status = first.resolve(); !status.is_ok()) {
         status_ = std::move(status);
         has_first_cursor_failed_ = true;
-        if (status_.has_error(ErrorCode::would_block)) request_further_blocks();
+        if (status_.has_error(ErrorCode::would_block)) {
+          request_further_blocks();
+          if (progress_ != nullptr) record_progress();
+        }
         return false;
       }
     } else if (first.get_stream() == Stream::rows && first.get_kind() == EntryKind::operands) {
@@ -138,6 +145,19 @@ bool RunMerger::finish_operands(const RunCursor* older_row) {
   }
   value_ = merged_value_;
   return true;
+}
+
+// A cursor that has neither loaded nor missed anything has passed only hidden entries.
+void RunMerger::record_progress() {
+  BytesView key = options_.get_stop();
+  progress_->skipped_mask = 0;
+  for (size_t index = 0; index < cursors_.size(); ++index) {
+    const RunCursor& cursor = cursors_[index];
+    if (cursor.has_needed_entries()) continue;
+    progress_->skipped_mask |= get_mask_bit(index);
+    if (!cursor.is_finished() && options_.is_before(cursor.get_key(), key)) key = cursor.get_key();
+  }
+  progress_->key = key;
 }
 
 // The first cursor has missed a block. This makes the others miss theirs too, as far as one read of

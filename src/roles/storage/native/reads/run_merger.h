@@ -1,6 +1,7 @@
 #pragma once
 
 #include "roles/storage/native/reads/run_cursor.h"
+#include "roles/storage/native/reads/search_progress.h"
 
 namespace cirrus::native_engine {
 
@@ -8,8 +9,9 @@ namespace cirrus::native_engine {
 // cleared ranges, which may overlap and which hide only the rows of runs older than all of these.
 class RunMerger {
  public:
-  // If `is_oldest`, no older run exists, so operands apply to an absent value.
-  RunMerger(RunSpan runs, ScanOptions options, bool is_oldest);
+  // If `is_oldest`, no older run exists, so operands apply to an absent value. The cursors in the
+  // mask of `progress` have no visible entry before its key. A missed block updates it.
+  RunMerger(RunSpan runs, ScanOptions options, bool is_oldest, SearchProgress* progress = nullptr);
   RunMerger(const RunMerger&) = delete;
   RunMerger& operator=(const RunMerger&) = delete;
 
@@ -32,9 +34,11 @@ class RunMerger {
   void skip_current_entry();
   bool finish_operands(const RunCursor* older_row);
   void request_further_blocks();
+  void record_progress();
 
   ScanOptions options_;
   bool is_oldest_;
+  SearchProgress* progress_;
   // The newest run comes first, and its rows precede its cleared ranges.
   std::vector<RunCursor> cursors_;
   std::vector<RunCursor*> order_;  // The unfinished cursors, by is_before().

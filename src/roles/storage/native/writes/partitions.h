@@ -6,6 +6,7 @@
 namespace cirrus::native_engine {
 
 // The keys from `begin_key` to the next partition's, and the weights of the runs there.
+// The large rows of newer runs count only in part.
 struct Partition {
   // What a merge into the base run would remove from the newer runs, or free.
   double get_change_bytes() const;
