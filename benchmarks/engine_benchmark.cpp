@@ -291,14 +291,18 @@ void scan_ten_thousand_rows(benchmark::State& state) {
 // Stands for Disk::read_directly(), without an event loop.
 void read_directly(aio_context_t context, std::span<std::vector<DirectRead>> groups) {
   std::vector<iocb> controls;
+  std::vector<std::shared_ptr<const FileDescriptor>> files;
   for (std::vector<DirectRead>& reads : groups) {
     for (DirectRead& read : reads) {
+      // A compaction may have deleted the table.
+      const std::shared_ptr<const FileDescriptor>& file = files.emplace_back(read.file.lock());
+      if (file == nullptr) continue;
       size_t capacity = read.size + read.alignment;
       read.buffer = std::make_unique_for_overwrite<char[]>(capacity);
       void* memory = read.buffer.get();
       std::align(read.alignment, read.size, memory, capacity);
       controls.push_back({.aio_data = std::bit_cast<uint64_t>(&read),
-                          .aio_fildes = static_cast<uint32_t>(read.file.lock()->get()),
+                          .aio_fildes = static_cast<uint32_t>(file->get()),
                           .aio_buf = std::bit_cast<uint64_t>(memory),
                           .aio_nbytes = read.size,
                           .aio_offset = static_cast<int64_t>(read.offset)});
@@ -377,6 +381,47 @@ void scan_twelve_cold_rows(benchmark::State& state) {
     return state.range(0) != 0 ? scan_range(engine, number, 12, mode)
                                : scan_rows(engine, number, 12, mode);
   });
+}
+
+// The latency of one cold get at a time. The argument is whether batches and their compactions
+// run meanwhile.
+void time_cold_gets(benchmark::State& state) {
+  Database& database = get_shared_database();
+  database.evict_page_cache();
+  database.engine->set_write_rate(64 * kMebibyte);
+  const std::jthread writer([&](const std::stop_token& stop) {
+    while (state.range(0) != 0 && !stop.stop_requested()) {
+      MutationList batch = database.draw_batch();
+      database.write_batch(batch);
+      database.evict_page_cache();
+      std::this_thread::sleep_for(1s);
+    }
+  });
+  aio_context_t context = 0;
+  CIRRUS_ASSERT(syscall(SYS_io_setup, 1024, &context) == 0);
+  Random random(3);
+  std::vector<Duration> latencies;
+  for (auto iteration : state) {
+    const Bytes key = make_row_key(random.draw_below(kRowCount));
+    const Instant start_time = std::chrono::steady_clock::now();
+    const auto get_value = [&](ReadMode mode) { return database.engine->get(key, mode).is_ok(); };
+    for (MissedBlocks blocks;
+         !blocks.run_attempt([&] { return get_value(ReadMode::memory_only); });) {
+      const bool has_requests = blocks.has_requests();
+      std::vector<DirectRead> reads = blocks.take_requests();
+      if (has_requests) read_directly(context, {&reads, 1});
+      if (has_requests && blocks.add_results(std::move(reads))) continue;
+      CIRRUS_ASSERT(get_value(ReadMode::blocking));
+      break;
+    }
+    latencies.push_back(std::chrono::steady_clock::now() - start_time);
+  }
+  syscall(SYS_io_destroy, context);
+  std::ranges::sort(latencies);
+  for (const auto& [name, thousandths] :
+       {std::pair("p50_us", 500), {"p99_us", 990}, {"p999_us", 999}}) {
+    state.counters[name] = 1e6 * to_seconds(latencies[latencies.size() * thousandths / 1000]);
+  }
 }
 
 void reopen_engine(benchmark::State& state) {
@@ -559,6 +604,7 @@ BENCHMARK(scan_twelve_rows_in_reverse)->Arg(kRowCount)->MinTime(1);
 BENCHMARK(scan_ten_thousand_rows)->Arg(0)->Arg(1)->Iterations(200);
 BENCHMARK(get_cold_row)->Iterations(100'000);
 BENCHMARK(scan_twelve_cold_rows)->Arg(1)->Arg(0)->Iterations(50'000);
+BENCHMARK(time_cold_gets)->Arg(0)->Arg(1)->Iterations(100'000);
 BENCHMARK(reopen_engine)->MeasureProcessCPUTime()->Iterations(5);
 BENCHMARK(write_sequential_rows)->Arg(125'000)->MeasureProcessCPUTime()->Iterations(12);
 BENCHMARK(write_sequential_rows)->Arg(2000)->MeasureProcessCPUTime()->Iterations(60);

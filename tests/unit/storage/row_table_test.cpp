@@ -442,6 +442,46 @@ TEST(RowTable, LaterScansCrossAnyCountOfEmptyLoadsInOneStep) {
   }
 }
 
+// Consumers also read at an older version, and producers put items back among the deleted ones.
+TEST(RowTable, PopsAtEitherEndOfAQueuePassFewDeletedRows) {
+  constexpr Version kPopInterval = kVersionsPerSecond / 1000;
+  constexpr uint64_t kPopCount = 5000;
+  for (const bool is_reverse : {false, true}) {
+    Random random(1);
+    RowTable table(1, kHashSeed);
+    table.cache_range({{"0", "9"}});
+    std::set<Bytes> items;
+    for (uint64_t index = 0; index < kPopCount; ++index) {
+      table.write(*items.insert(std::to_string(10'000 + index)).first, "item", 2);
+    }
+    const auto read_next_key = [&](Version version) {
+      Bytes next_key;
+      table.scan("0", "9", is_reverse, version, kManySteps,
+                 [&](BytesView key, BytesView /*value*/) {
+                   next_key = key;
+                   return false;
+                 });
+      return next_key;
+    };
+    std::vector<Bytes> popped_keys;
+    for (Version version = kPopInterval; popped_keys.size() < kPopCount; version += kPopInterval) {
+      const Bytes key = read_next_key(version);
+      ASSERT_EQ(key, is_reverse ? *items.rbegin() : *items.begin());
+      table.write(key, std::nullopt, version + 1);
+      items.erase(popped_keys.emplace_back(key));
+      if (random.draw_boolean(0.01)) {
+        table.write(*items.insert(random.draw_element(popped_keys)).first, "item", version + 2);
+      }
+      if (random.draw_boolean(0.002)) {
+        const uint64_t index = random.draw_below(popped_keys.size());
+        ASSERT_EQ(read_next_key(static_cast<Version>(index + 1) * kPopInterval),
+                  popped_keys[index]);
+      }
+    }
+    EXPECT_LT(table.get_step_count(), 50 * kPopCount) << "is_reverse=" << is_reverse;
+  }
+}
+
 TEST(EngineBatch, MergeInClearedRangeBecomesItsResult) {
   AtomicOperationList operations;
   operations.push_back(MutationType::append_if_fits, "new");

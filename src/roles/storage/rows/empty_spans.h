@@ -14,11 +14,17 @@ class EmptySpans {
     return span != nullptr && span->version <= version ? span : nullptr;
   }
 
+  // Likewise for the keys just before `bound`.
+  const Span* find_before(BytesView bound, Version version) const {
+    const Span* span = spans_.find_before(bound);
+    return span != nullptr && span->version <= version ? span : nullptr;
+  }
+
   // Removes the spans at which a scan of `range` would start, and returns whether there were any.
   bool trim_range(KeyRange& range, bool is_reverse, Version version) const {
     for (bool is_trimmed = false;; is_trimmed = true) {
-      const Span* span = is_reverse ? spans_.find_before(range.end) : spans_.find(range.begin);
-      if (span == nullptr || span->version > version || range.is_empty()) return is_trimmed;
+      const Span* span = is_reverse ? find_before(range.end, version) : find(range.begin, version);
+      if (span == nullptr || range.is_empty()) return is_trimmed;
       (is_reverse ? range.end : range.begin) = is_reverse ? span->range.begin : span->range.end;
     }
   }

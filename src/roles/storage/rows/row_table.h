@@ -271,6 +271,8 @@ class RowTable {
   Version find_empty_version(const Row& row, Version version);
   Iterator skip_deleted_rows(Iterator position, BytesView end, Version version,
                              uint64_t step_limit);
+  Iterator skip_deleted_rows_in_reverse(Iterator position, BytesView begin, Version version,
+                                        uint64_t step_limit);
 
   bool is_evictable(Iterator position) const;
   bool has_pending_clear(const Row& row) const;

@@ -253,6 +253,34 @@ RowTable::Iterator RowTable::skip_deleted_rows(Iterator position, BytesView end,
   return position;
 }
 
+// Likewise for the rows before `position`. Returns the first row of the run.
+RowTable::Iterator RowTable::skip_deleted_rows_in_reverse(Iterator position, BytesView begin,
+                                                          Version version, uint64_t step_limit) {
+  Span run{{{}, Bytes(position->get_key())}, kBaseVersion};
+  const uint64_t first_step = step_count_;
+  for (; position->get_key() > begin && step_count_ <= step_limit; ++step_count_) {
+    if (const auto* span = empty_spans_.find_before(position->get_key(), version)) {
+      const Iterator first = index_.find_at_or_after(span->range.begin);
+      if (first != position) {
+        CIRRUS_PROBE("a reverse scan skips a span of deleted rows");
+        run.range.end = std::max(run.range.end, span->range.end);
+        run.version = std::max(run.version, span->version);
+        position = first;
+        continue;
+      }
+    }
+    const Version empty_since = find_empty_version(*std::prev(position), version);
+    if (empty_since > version - kSpanAge) break;
+    run.version = std::max(run.version, empty_since);
+    --position;
+  }
+  if (step_count_ - first_step >= kDeletedRowsBeforeSkip) {
+    run.range.begin = position->get_key();
+    empty_spans_.insert(run);
+  }
+  return position;
+}
+
 ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version version,
                                   uint64_t step_limit, RowVisitor visit) {
   Iterator position = index_.find_at_or_after(end);
@@ -277,9 +305,8 @@ ScanResult RowTable::scan_reverse(BytesView begin, BytesView end, Version versio
     }
     ++step_count_;
     if (++deleted_row_count < kDeletedRowsBeforeSkip) continue;
-    if (const auto* span = empty_spans_.find(row.get_key(), version)) {
-      position = index_.find_at_or_after(span->range.begin);
-    }
+    position = skip_deleted_rows_in_reverse(position, begin, version, step_limit);
+    deleted_row_count = 0;
   }
   return {};
 }
