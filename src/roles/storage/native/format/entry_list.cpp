@@ -52,8 +52,8 @@ char* write_varint(char* output, uint64_t value) {
       shared_size > entry.shared_size + entry.suffix.size()) {
     return false;
   }
-  entry = {
-      shared_size, kind, {input.data(), suffix_size}, {input.data() + suffix_size, value_size}};
+  const char* suffix = input.begin();
+  entry = {shared_size, kind, {suffix, suffix_size}, {suffix + suffix_size, value_size}};
   input.remove_prefix(suffix_size + value_size);
   return true;
 }
