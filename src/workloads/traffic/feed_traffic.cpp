@@ -174,7 +174,16 @@ class Subscriber final : public FeedClient {
     const Result<RangeResult> prefix = co_await read_prefix(transaction);
     CIRRUS_CO_RETURN_IF_ERROR(prefix);
     PrefixCopy copy(prefix->rows, *transaction.find_read_version());
-    if (trimmed_copy_.has_value()) check_trim(copy);
+    if (trimmed_copy_.has_value() && !has_lacked_expired_change(copy)) {
+      const Result<bool> has_restarted = co_await has_feed_restarted();
+      CIRRUS_CO_RETURN_IF_ERROR(has_restarted);
+      if (!*has_restarted) {
+        context_.violations.add("position {} with {} of {} commits is trimmed at version {}",
+                                escape_bytes(trimmed_copy_->get_next_position()),
+                                trimmed_copy_->get_commit_count(), copy.get_commit_count(),
+                                *transaction.find_read_version());
+      }
+    }
     trimmed_copy_.reset();
     copy_ = std::move(copy);
     co_return true;
@@ -209,16 +218,26 @@ class Subscriber final : public FeedClient {
     co_return true;
   }
 
-  // The error is right only if the subscriber lacked a change that was past the retention.
-  void check_trim(const PrefixCopy& current) {
+  // Whether a forced recovery after the trimmed position has started the feed again. That is the
+  // only change of the start version during a run, and it follows a jump of the version.
+  Task<Result<bool>> has_feed_restarted() {
+    const auto tenants = co_await context_.session.find_native_database()->list_tenants(
+        make_single_key_range(state_.options.get_tenant_name()));
+    CIRRUS_CO_RETURN_IF_ERROR(tenants);
+    const FeedInfo* feed = tenants->empty() ? nullptr : tenants->front().find_feed(kFeedName);
+    const auto version =
+        static_cast<Version>(decode_big_endian(trimmed_copy_->get_next_position()));
+    co_return feed != nullptr && feed->start_version > version + kUnprovenJump;
+  }
+
+  // Whether the trimmed copy lacks a change that may be past the retention.
+  bool has_lacked_expired_change(const PrefixCopy& current) const {
     const auto age = static_cast<Version>(decode_big_endian(current.get_next_position()) -
                                           decode_big_endian(trimmed_copy_->get_next_position()));
     const Duration retention = std::min(state_.options.feed_retention, kShortestRetention);
     const bool has_lacked_change = trimmed_copy_->is_within_write() ||
                                    trimmed_copy_->get_commit_count() < current.get_commit_count();
-    if (has_lacked_change && age >= retention / 1s * kVersionsPerSecond) return;
-    context_.violations.add("a position with {} of {} commits was trimmed after {} versions",
-                            trimmed_copy_->get_commit_count(), current.get_commit_count(), age);
+    return has_lacked_change && age >= retention / 1s * kVersionsPerSecond;
   }
 
   std::optional<PrefixCopy> copy_;
