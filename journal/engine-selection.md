@@ -56,26 +56,6 @@ follows the rate that the engine requests, and the 3 s limit is unchanged. Wheth
 
 Those failures were [one bug](bugs/bug-recovery-skips-readable-native-rows.md), which is fixed.
 
-## Conversion of existing nodes (designed, not built)
+## Conversion of existing nodes
 
-Requirements: one member of a fully replicated team at a time, safe at any crash, without twice the disk space.
-
-| Option | Extra space | Copies during the conversion | Verdict |
-|---|---|---|---|
-| Each node copies its rows into a new engine, then switches its manifest | A whole copy | All | Too much space on a disk that is over half full |
-| The same, deleting each converted range from RocksDB | One range | All | A copy is then two engines and a boundary. Checkpoints, scrubbing, former copies and `recover` would all need to handle it. |
-| Shard moves to a new team | Spare nodes | All | Works today with spare nodes that have the option: drain the old ones. Not automatic. |
-| A rebuild that transfers rows instead of files | None | One fewer, if the disk cannot hold both | Chosen |
-
-1. The target format is a field of the cluster's configuration. Nodes report the format of their copy with their status.
-2. The distributor records at most one converting member for each team in the metadata. It does so only while every member is
-   healthy and has confirmed its copy, and never for a team of one member whose disk cannot hold both copies.
-3. If the disk holds both copies, the member scans a checkpoint of its own copy into the range loaders of a new engine, which is marked as disposable.
-   `ReadableRowScan` does this already for a damaged copy. The logs retain the stream from the checkpoint's version, as for a rebuild.
-4. Otherwise it deletes its copy first, under the rule that a rebuild on a full disk follows today: all other members confirm theirs, and are a majority.
-   It then copies the files of a converted teammate, or, as the first of its team, the rows of a teammate's checkpoint.
-5. It verifies the new engine, compares its digest with the source's, and switches the manifest. Only then does the old engine go.
-
-A crash before the switch leaves a disposable engine, which the next start deletes, so no half-converted copy is ever opened. The cost is
-that step 4 lowers the team's redundancy for the length of a rebuild; a spare node, where there is one, should take the member's place instead.
-The missing parts are the configuration field, the distributor's choice, and a row stream from a checkpoint.
+See [engine-conversion.md](engine-conversion.md). Since then, a directory with the manifests of both engines is a half-converted copy, and `--storage-engine native` also converts.

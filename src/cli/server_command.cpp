@@ -40,10 +40,6 @@ struct ServerOptions {
   std::string availability_zone;
   std::vector<std::string> roles{"stateless", "log", "storage"};
   size_t memory_bytes = StorageOptions().memory_bytes;
-  // The engine of new copies. "native" is built for less CPU in each read of data that is not in
-  // memory. It is off because it has not passed the 20,000 seeds and the 40 GB run that a default
-  // requires. Turn it on to measure it, on data that has another copy. See
-  // journal/engine-selection.md.
   std::string storage_engine = "native";
   Severity log_level = Severity::info;
   bool is_insecure = false;
@@ -240,7 +236,7 @@ void add_server_command(CommandSet& commands) {
       ->type_name("SIZE");
   command
       .add_option("--storage-engine", options->storage_engine,
-                  "The engine of new copies: native (default) or rocksdb")
+                  "native (default), to which RocksDB copies convert, or rocksdb")
       ->envname("CIRRUSKV_STORAGE_ENGINE")
       ->check(CLI::IsMember({"rocksdb", "native"}));
   const std::map<std::string, Severity> levels{{"debug", Severity::debug},

@@ -18,6 +18,11 @@ Json convert_metrics(const std::vector<RoleMetrics>& roles) {
   return json;
 }
 
+Json convert_engine_conversion(const StorageProgress& storage) {
+  if (!storage.unconverted_bytes.has_value()) return nullptr;
+  return {{"running", storage.is_converting}, {"remaining_bytes", *storage.unconverted_bytes}};
+}
+
 Json convert_storage(const StorageProgress& storage) {
   return {{"team", storage.team},
           {"complete", storage.has_complete_copy},
@@ -25,7 +30,8 @@ Json convert_storage(const StorageProgress& storage) {
           {"durable_version", storage.durable_version},
           {"retained_version", storage.retained_version},
           {"stored_bytes", storage.stored_bytes},
-          {"queued_bytes", storage.queued_bytes}};
+          {"queued_bytes", storage.queued_bytes},
+          {"engine_conversion", convert_engine_conversion(storage)}};
 }
 
 Json convert_node(const ClusterStatus& status, const ObservedNode& node) {

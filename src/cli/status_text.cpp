@@ -53,6 +53,23 @@ std::string format_shortage(const TeamShortage& shortage) {
                      fmt::join(shortage.availability_zones, ", "));
 }
 
+std::string format_conversions(const ClusterStatus& status) {
+  size_t node_count = 0;
+  size_t running_count = 0;
+  uint64_t byte_count = 0;
+  for (const ObservedNode& node : status.nodes) {
+    const std::optional<StorageProgress>& storage = node.report.storage;
+    if (!node.is_alive || !storage.has_value() || !storage->unconverted_bytes.has_value()) continue;
+    ++node_count;
+    running_count += storage->is_converting ? 1 : 0;
+    byte_count += *storage->unconverted_bytes;
+  }
+  if (node_count == 0) return "";
+  return fmt::format("Conversion  {} on {} left in RocksDB; {} converting, {} waiting\n",
+                     format_bytes(byte_count), format_quantity(node_count, "node"), running_count,
+                     node_count - running_count);
+}
+
 std::string format_summary(const ClusterStatus& status) {
   const size_t live_count = std::ranges::count_if(status.nodes, &NodeStatus::is_alive);
   std::string text =
@@ -80,6 +97,7 @@ std::string format_summary(const ClusterStatus& status) {
   if (status.fault_tolerance) {
     text += fmt::format("May fail    {}\n", format_tolerance(*status.fault_tolerance));
   }
+  text += format_conversions(status);
   if (!status.controller) return text;
   uint64_t shard_count = 0;
   uint64_t moving_count = 0;

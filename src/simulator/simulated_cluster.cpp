@@ -40,12 +40,18 @@ Task<> create_cluster_with_retries(rpc::Transport& transport, std::vector<Addres
   }
 }
 
+// With EngineKind::mixed, most processes start their empty copies with RocksDB, and convert them.
+EngineOpener make_unwrapped_opener(EngineKind kind, uint64_t seed) {
+  if (kind == EngineKind::model) return make_model_engine_opener(seed);
+  if (kind == EngineKind::native) return make_simulated_opener(EngineFormat::native, seed);
+  if (kind == EngineKind::rocksdb || seed % 8 == 0)
+    return make_simulated_opener(EngineFormat::rocksdb, seed);
+  const EngineFormat new_format = seed % 8 == 1 ? EngineFormat::native : EngineFormat::rocksdb;
+  return slow_down_conversions(make_simulated_converting_opener(new_format, seed), seed);
+}
+
 EngineOpener make_engine_opener(const ClusterOptions& options, uint64_t seed) {
-  const bool is_native = options.engine == EngineKind::native ||
-                         (options.engine == EngineKind::mixed && seed % 2 == 0);
-  const EngineFormat new_format = is_native ? EngineFormat::native : EngineFormat::rocksdb;
-  EngineOpener open = options.engine == EngineKind::model ? make_model_engine_opener(seed)
-                                                          : make_simulated_opener(new_format, seed);
+  EngineOpener open = make_unwrapped_opener(options.engine, seed);
   if (!options.wrap_engine) return open;
   return [open, wrap = options.wrap_engine](FileSystem& file_system,
                                             const EngineOptions& engine_options) {

@@ -94,6 +94,14 @@ def check_absence_of_repairs(cluster, node_count):
         assert not set(filter(REPAIR_EVENT_PATTERN.search, events))
 
 
+def wait_for_conversions(cluster):
+    """Requires: each node with a copy is a member of a fully replicated team."""
+    wait_until(
+        lambda: not any(cluster.directory.glob("*/storage/engine-*/CURRENT")),
+        "the conversion of all copies to the native engine",
+    )
+
+
 def test_archived_data_directories_open_whole(restored_cluster):
     cluster = restored_cluster
     cluster.wait_until_healthy()
@@ -115,6 +123,21 @@ def test_archived_data_directories_open_whole(restored_cluster):
     version = cluster.run("--version").stdout.split()[-1]
     assert {node["version"] for node in cluster.get_status()["nodes"]} == {version}
     assert cluster.run("status").stdout.count(f" {version} ") == content.REPLICA_COUNT
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVED_FORMATS)
+def test_archived_copies_convert_to_the_native_engine(archive_name, tmp_path):
+    cluster = extract_archive(f"{archive_name}.tar.xz", tmp_path)
+    with run_nodes(cluster) as addresses:
+        move_coordinators(cluster, addresses)
+        wait_for_conversions(cluster)
+    # After the restart, no cache has the rows.
+    with run_nodes(cluster):
+        cluster.wait_until_healthy()
+        for tenant_name in content.TENANT_NAMES:
+            assert read_tenant(cluster, tenant_name) == content.make_expected_lines(tenant_name)
+        assert "All replicas agree" in cluster.run("verify").stdout
+        check_absence_of_repairs(cluster, content.REPLICA_COUNT)
 
 
 def read_format_version(path):

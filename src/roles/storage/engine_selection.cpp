@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+#include "roles/storage/conversion/converting_engine.h"
+#include "roles/storage/conversion/engine_files.h"
 #include "roles/storage/native/native_engine.h"
 #include "roles/storage/rocksdb/conversions.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
@@ -9,45 +12,116 @@
 namespace cirrus {
 namespace {
 
-// Returns nothing if `directory` is absent or has no manifest.
-Result<std::optional<EngineFormat>> detect_format(FileSystem& file_system,
-                                                  const std::string& directory) {
-  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
-  if (names.has_error(ErrorCode::file_not_found)) return std::optional<EngineFormat>();
-  CIRRUS_RETURN_IF_ERROR(names);
-  const Result<bool> is_native = native_engine::has_manifest(file_system, directory);
-  CIRRUS_RETURN_IF_ERROR(is_native);
-  const bool is_rocksdb = std::ranges::binary_search(*names, "CURRENT");
-  if (*is_native && is_rocksdb) {
-    return make_error(ErrorCode::data_corrupt,
-                      "directory {}/{} has the manifests of both the rocksdb and the native engine",
-                      file_system.get_root_path(), directory);
+using conversion::ConversionState;
+using conversion::EnginePair;
+
+// Decides by the manifests in a directory, and by the ConversionState of each engine:
+//
+// | RocksDB       | Native engine | The copy is                                    |
+// |---------------|---------------|------------------------------------------------|
+// | absent        | absent        | New, or corrupt                                |
+// | absent        | without state | Native                                         |
+// | absent        | with state    | Corrupt                                        |
+// | without state | anything      | RocksDB; a conversion has not started          |
+// | with state    | absent        | Corrupt                                        |
+// | with state    | with state    | Half-converted                                 |
+// | with state    | without state | Native; the files of RocksDB are to be removed |
+class DirectoryOpener {
+ public:
+  DirectoryOpener(const EngineOpeners& openers, bool should_convert, FileSystem& file_system,
+                  EngineOptions options)
+      : openers_(openers),
+        should_convert_(should_convert),
+        file_system_(file_system),
+        options_(std::move(options)) {}
+
+  Result<std::shared_ptr<Engine>> open_directory(EngineFormat new_format) {
+    Result<std::vector<std::string>> names = file_system_.list_directory(options_.directory);
+    if (names.has_error(ErrorCode::file_not_found)) names = std::vector<std::string>();
+    CIRRUS_RETURN_IF_ERROR(names);
+    if (std::ranges::binary_search(*names, conversion::kSourceManifestName)) return open_rocksdb();
+    const Result<bool> is_native = native_engine::has_manifest(file_system_, options_.directory);
+    CIRRUS_RETURN_IF_ERROR(is_native);
+    if (*is_native) return open_native(std::ranges::any_of(*names, conversion::is_source_file));
+    if (!options_.create_if_missing) return make_damage_error("holds no storage engine");
+    return new_format == EngineFormat::native ? openers_.native(file_system_, options_)
+                                              : open_rocksdb();
   }
-  if (*is_native) return std::optional(EngineFormat::native);
-  return is_rocksdb ? std::optional(EngineFormat::rocksdb) : std::nullopt;
-}
+
+ private:
+  Result<std::shared_ptr<Engine>> open_native(bool has_source_files) {
+    const Result<std::shared_ptr<Engine>> engine = openers_.native(file_system_, options_);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    const Result<std::optional<ConversionState>> state = conversion::read_state(**engine);
+    CIRRUS_RETURN_IF_ERROR(state);
+    if (state->has_value()) return make_damage_error("lacks the RocksDB part of its rows");
+    return has_source_files ? wrap_converted_engine(*engine) : *engine;
+  }
+
+  Result<std::shared_ptr<Engine>> open_rocksdb() {
+    const Result<std::shared_ptr<Engine>> source = openers_.rocksdb(file_system_, options_);
+    CIRRUS_RETURN_IF_ERROR(source);
+    const Result<std::optional<ConversionState>> state = conversion::read_state(**source);
+    CIRRUS_RETURN_IF_ERROR(state);
+    if (state->has_value()) return open_both_engines(*source, **state);
+    return should_convert_ ? wrap_engines({*source}, {}) : *source;
+  }
+
+  Result<std::shared_ptr<Engine>> open_both_engines(const std::shared_ptr<Engine>& source,
+                                                    const ConversionState& state) {
+    options_.create_if_missing = false;
+    const Result<std::shared_ptr<Engine>> target = openers_.native(file_system_, options_);
+    CIRRUS_RETURN_IF_ERROR(target);
+    const Result<std::optional<ConversionState>> target_state = conversion::read_state(**target);
+    CIRRUS_RETURN_IF_ERROR(target_state);
+    if (!target_state->has_value()) return wrap_converted_engine(*target);
+    CIRRUS_PROBE("storage opens a half-converted copy");
+    const uint64_t target_number = (*target_state)->batch_number;
+    if (target_number + 1 == state.batch_number) {
+      CIRRUS_RETURN_IF_ERROR(
+          conversion::replay_batch_file(file_system_, options_.directory, state, **target));
+    } else if (target_number != state.batch_number) {
+      return make_damage_error(fmt::format("has batch {} in RocksDB, but {} in the native engine",
+                                           state.batch_number, target_number));
+    }
+    return wrap_engines({source, *target, state.boundary}, state);
+  }
+
+  std::shared_ptr<Engine> wrap_converted_engine(std::shared_ptr<Engine> engine) const {
+    return wrap_engines({nullptr, std::move(engine), Bytes(conversion::kStateKey)}, {});
+  }
+
+  std::shared_ptr<Engine> wrap_engines(EnginePair engines, ConversionState state) const {
+    return conversion::make_converting_engine(file_system_, options_, openers_.native,
+                                              std::move(engines), std::move(state),
+                                              should_convert_);
+  }
+
+  Error make_damage_error(std::string_view defect) const {
+    return make_error(ErrorCode::data_corrupt, "directory {}/{} {}", file_system_.get_root_path(),
+                      options_.directory, defect);
+  }
+
+  const EngineOpeners& openers_;
+  bool should_convert_;
+  FileSystem& file_system_;
+  EngineOptions options_;
+};
 
 }  // namespace
 
-EngineOpener make_selecting_opener(EngineOpeners openers, EngineFormat new_format) {
-  return [openers = std::move(openers), new_format](
-             FileSystem& file_system,
-             const EngineOptions& options) -> Result<std::shared_ptr<Engine>> {
-    const Result<std::optional<EngineFormat>> format =
-        detect_format(file_system, options.directory);
-    CIRRUS_RETURN_IF_ERROR(format);
-    if (!format->has_value() && !options.create_if_missing) {
-      return make_error(ErrorCode::data_corrupt, "directory {}/{} holds no storage engine",
-                        file_system.get_root_path(), options.directory);
-    }
-    const bool is_native = format->value_or(new_format) == EngineFormat::native;
-    return (is_native ? openers.native : openers.rocksdb)(file_system, options);
+EngineOpener make_selecting_opener(EngineOpeners openers, EngineFormat new_format,
+                                   bool should_convert) {
+  return [openers = std::move(openers), new_format, should_convert](FileSystem& file_system,
+                                                                    const EngineOptions& options) {
+    return DirectoryOpener(openers, should_convert, file_system, options)
+        .open_directory(new_format);
   };
 }
 
-EngineOpener make_production_opener(EngineFormat new_format) {
+EngineOpener make_production_opener(EngineFormat format) {
   return make_selecting_opener({.rocksdb = open_rocksdb_engine, .native = open_native_engine},
-                               new_format);
+                               format, /*should_convert=*/format == EngineFormat::native);
 }
 
 bool is_engine_table_path(std::string_view path) {

@@ -11,13 +11,14 @@ struct EngineOpeners {
   EngineOpener native;
 };
 
-// Invariant: a directory is only ever opened by the engine that wrote it. `new_format` decides only
-// where there is no engine yet, so a node may hold, receive and recover copies of both formats.
-// A directory with the manifests of both engines is data_corrupt.
-EngineOpener make_selecting_opener(EngineOpeners openers, EngineFormat new_format);
+// Invariant: files are only ever opened by the engine that wrote them. `new_format` decides only
+// where there is no engine yet, so a node may hold, receive and recover copies of both formats, and
+// half-converted ones. With `should_convert`, a copy with rows in RocksDB has an EngineConversion.
+EngineOpener make_selecting_opener(EngineOpeners openers, EngineFormat new_format,
+                                   bool should_convert);
 
-// make_selecting_opener() for the operating system's files.
-EngineOpener make_production_opener(EngineFormat new_format);
+// make_selecting_opener() for the operating system's files. It converts if `format` is native.
+EngineOpener make_production_opener(EngineFormat format);
 
 // Whether `path` names a file with rows of either engine.
 bool is_engine_table_path(std::string_view path);

@@ -12,6 +12,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   shard_service_.add_handlers(service_);
   checkpoint_sender_.add_handlers(service_);
   scrubber_.add_handlers(service_);
+  converter_.add_handlers(service_);
   former_copies.add_handlers(service_);
   service_.add_handler(this, &Replica::handle_describe_copy);
   service_.add_handler(this, &Replica::handle_persist_early);
@@ -23,6 +24,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   tasks_.spawn(persister_.adapt_budget());
   tasks_.spawn(fetcher_.fetch_incomplete_ranges());
   tasks_.spawn(scrubber_.scrub_continuously());
+  tasks_.spawn(converter_.convert_copy());
 }
 
 CopyDescription Replica::describe_copy() const {
@@ -80,7 +82,9 @@ StorageProgress Replica::get_progress() const {
           .unpersisted_bytes = state_.rows.get_unpersisted_bytes() + applier_.get_recent_bytes(),
           .compaction_bytes = std::min(persister_.get_stored_bytes(), max_compaction_bytes),
           .timeline = get_committed_point().timeline,
-          .fetch_stall = fetcher_.get_stall()};
+          .fetch_stall = fetcher_.get_stall(),
+          .unconverted_bytes = converter_.get_unconverted_bytes(),
+          .is_converting = converter_.is_converting()};
 }
 
 std::vector<Metric> Replica::get_metrics() const {

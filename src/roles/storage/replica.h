@@ -2,6 +2,7 @@
 
 #include "protocol/log_space_messages.h"
 #include "protocol/salvage_messages.h"
+#include "roles/storage/conversion/converter.h"
 #include "roles/storage/persistence/engine_maintenance.h"
 #include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/persistence/persister.h"
@@ -53,6 +54,7 @@ class Replica {
   Scrubber scrubber_{state_};
   Persister persister_;
   EngineMaintenance maintenance_{state_};
+  Converter converter_{state_};
   ShardFetcher fetcher_{state_, applier_};
   ShardService shard_service_{state_, reader_};
   CheckpointSender checkpoint_sender_{state_};

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/random.h"
+#include "roles/storage/conversion/engine_conversion.h"
 #include "roles/storage/native/native_engine.h"
 #include "roles/storage/persistence/missed_blocks.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
@@ -113,6 +114,39 @@ class SeededEngine final : public ForwardingEngine {
   double compaction_probability_ = 0;
 };
 
+class SlowlyConvertingEngine final : public ForwardingEngine, private EngineConversion {
+ public:
+  SlowlyConvertingEngine(const std::shared_ptr<Engine>& engine, uint64_t seed)
+      : ForwardingEngine(engine), conversion_(*engine->get_conversion()), random_(seed) {}
+
+  EngineConversion* get_conversion() override { return this; }
+
+ private:
+  std::optional<uint64_t> get_unconverted_bytes() const override {
+    return conversion_.get_unconverted_bytes();
+  }
+
+  Result<uint64_t> run_conversion_step(uint64_t max_bytes) override {
+    if (remaining_pause_count_ > 0) {
+      --remaining_pause_count_;
+      return make_error(kConversionDeferred, "the simulator pauses the conversion");
+    }
+    remaining_pause_count_ = random_.draw_below(4);
+    const uint64_t step_bytes = get_unconverted_bytes().value_or(0) / (1 + random_.draw_below(4));
+    return conversion_.run_conversion_step(
+        random_.draw_boolean(0.15) ? max_bytes : std::min(max_bytes, step_bytes));
+  }
+
+  EngineConversion& conversion_;
+  Random random_;
+  uint64_t remaining_pause_count_ = random_.draw_below(6);
+};
+
+EngineOpeners make_simulated_openers(uint64_t seed) {
+  return {.rocksdb = make_simulated_rocksdb_opener(seed),
+          .native = make_simulated_native_opener(seed)};
+}
+
 }  // namespace
 
 EngineOpener make_model_engine_opener(uint64_t seed) {
@@ -152,9 +186,21 @@ EngineOpener make_simulated_native_opener(uint64_t seed) {
 }
 
 EngineOpener make_simulated_opener(EngineFormat new_format, uint64_t seed) {
-  return make_selecting_opener({.rocksdb = make_simulated_rocksdb_opener(seed),
-                                .native = make_simulated_native_opener(seed)},
-                               new_format);
+  return make_selecting_opener(make_simulated_openers(seed), new_format, /*should_convert=*/false);
+}
+
+EngineOpener make_simulated_converting_opener(EngineFormat new_format, uint64_t seed) {
+  return make_selecting_opener(make_simulated_openers(seed), new_format, /*should_convert=*/true);
+}
+
+EngineOpener slow_down_conversions(EngineOpener open_engine, uint64_t seed) {
+  return [open_engine = std::move(open_engine), seeds = std::make_shared<Random>(~seed)](
+             FileSystem& file_system,
+             const EngineOptions& options) -> Result<std::shared_ptr<Engine>> {
+    Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+    if (!engine.is_ok() || (*engine)->get_conversion() == nullptr) return engine;
+    return std::make_shared<SlowlyConvertingEngine>(*engine, seeds->draw_bits());
+  };
 }
 
 }  // namespace cirrus::simulator

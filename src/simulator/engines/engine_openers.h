@@ -20,4 +20,11 @@ EngineOpener make_simulated_native_opener(uint64_t seed);
 // Selects between the two production engines as a server does.
 EngineOpener make_simulated_opener(EngineFormat new_format, uint64_t seed);
 
+// The same, and copies with rows in RocksDB have an EngineConversion.
+EngineOpener make_simulated_converting_opener(EngineFormat new_format, uint64_t seed);
+
+// Makes the conversions of `open_engine` take small steps with seeded pauses, so that a copy with
+// few rows stays half-converted long enough to meet faults.
+EngineOpener slow_down_conversions(EngineOpener open_engine, uint64_t seed);
+
 }  // namespace cirrus::simulator

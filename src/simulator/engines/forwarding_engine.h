@@ -37,6 +37,7 @@ class ForwardingEngine : public Engine {
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
     return engine_->find_split_keys(range, part_count);
   }
+  Status drop_files_below(BytesView end_key) override { return engine_->drop_files_below(end_key); }
   EngineConversion* get_conversion() override { return engine_->get_conversion(); }
 
  private:

@@ -103,6 +103,10 @@ Status EngineModel::adopt_state(Engine& engine) {
   loads_ = {};
   Result<Rows> rows = read_key_space(engine);
   CIRRUS_RETURN_IF_ERROR(rows);
+  for (const auto& row : std::exchange(attempted_load_, {})) {
+    if (!rows->contains(row.first)) break;
+    rows_.insert(row);
+  }
   if (*rows != attempted_rows_) EXPECT_EQ(describe_difference(*rows, rows_), "");
   rows_ = *std::move(rows);
   attempted_rows_.reset();
@@ -236,9 +240,13 @@ Status EngineModel::continue_load(RangeLoader& loader, std::optional<Load>& load
   CIRRUS_RETURN_IF_ERROR(loader.add_rows(added_rows));
   if (random_.draw_boolean()) return {};
   Rows rows = rows_;
-  rows.merge(load->rows);
+  Rows loaded_rows = std::move(load->rows);
+  rows.insert(loaded_rows.begin(), loaded_rows.end());
   load.reset();
-  return finish_change(loader.commit(), std::move(rows));
+  Status status = finish_change(loader.commit(), std::move(rows));
+  if (allows_partial_loads_ && attempted_rows_.has_value())
+    attempted_load_ = std::move(loaded_rows);
+  return status;
 }
 
 Status EngineModel::check_random_read(Engine& engine, const Rows& rows, Random& random) const {

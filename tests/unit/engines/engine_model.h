@@ -41,6 +41,9 @@ class EngineModel {
   const Rows& get_rows() const { return rows_; }
   std::vector<Rows> get_allowed_states() const;
 
+  // Lets a failed load leave its first rows, as RangeLoader::commit() permits.
+  void allow_partial_loads() { allows_partial_loads_ = true; }
+
   // Call it with each newly opened engine. Reads all rows, and continues from the state found.
   Status adopt_state(Engine& engine);
 
@@ -77,6 +80,8 @@ class EngineModel {
   double maintenance_probability_ = 0;
   Rows rows_;
   std::optional<Rows> attempted_rows_;
+  bool allows_partial_loads_ = false;
+  Rows attempted_load_;  // The rows that `attempted_rows_` adds, if a load has failed.
   std::array<std::optional<Load>, kRangeLoaderCount> loads_;
 };
 

@@ -3,16 +3,57 @@
 
 #include "unit/engines/engine_model.h"
 
+#include "roles/storage/conversion/engine_conversion.h"
+#include "simulator/engines/forwarding_engine.h"
+
 namespace cirrus::simulator {
 namespace {
 
 constexpr const char* kDirectory = "engine";
 
+enum class ModelledFormat : uint8_t { rocksdb, native, converting };
+
+// Runs small steps of its conversion in place of some compactions.
+class SelfConvertingEngine final : public ForwardingEngine {
+ public:
+  SelfConvertingEngine(std::shared_ptr<Engine> engine, uint64_t seed)
+      : ForwardingEngine(std::move(engine)), random_(seed) {}
+
+  Result<bool> run_compaction_step() override {
+    EngineConversion* conversion = get_conversion();
+    const uint64_t remaining_bytes =
+        conversion == nullptr ? 0 : conversion->get_unconverted_bytes().value_or(0);
+    if (remaining_bytes == 0 || random_.draw_boolean())
+      return ForwardingEngine::run_compaction_step();
+    const Result<uint64_t> byte_count =
+        conversion->run_conversion_step(random_.draw_below(remaining_bytes / 3 + 1));
+    if (!byte_count.has_error(kConversionDeferred)) CIRRUS_RETURN_IF_ERROR(byte_count);
+    return false;
+  }
+
+ private:
+  Random random_;
+};
+
+EngineOpener make_modelled_opener(ModelledFormat format, uint64_t seed) {
+  if (format == ModelledFormat::rocksdb) return make_simulated_opener(EngineFormat::rocksdb, seed);
+  if (format == ModelledFormat::native) return make_simulated_opener(EngineFormat::native, seed);
+  return [open_engine = make_simulated_converting_opener(EngineFormat::rocksdb, seed),
+          seeds = std::make_shared<Random>(seed)](
+             FileSystem& file_system,
+             const EngineOptions& options) -> Result<std::shared_ptr<Engine>> {
+    const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
+    CIRRUS_RETURN_IF_ERROR(engine);
+    return std::make_shared<SelfConvertingEngine>(*engine, seeds->draw_bits());
+  };
+}
+
 // One disk with an engine, across the lives of its processes.
 class ModelledNode {
  public:
-  ModelledNode(EngineFormat format, uint64_t seed, ModelSize size = ModelSize::small)
-      : model(seed, size), random(~seed), open_engine_(make_simulated_opener(format, seed)) {
+  ModelledNode(ModelledFormat format, uint64_t seed, ModelSize size = ModelSize::small)
+      : model(seed, size), random(~seed), open_engine_(make_modelled_opener(format, seed)) {
+    if (format == ModelledFormat::converting) model.allow_partial_loads();
     end_process();
   }
 
@@ -125,7 +166,7 @@ std::string damage_file(DiskImage& image, const std::string& path, Random& rando
   return fmt::format("damage of kind {} at offset {} of {} in {}", kind, offset, size, path);
 }
 
-class EngineModelTest : public testing::TestWithParam<EngineFormat> {
+class EngineModelTest : public testing::TestWithParam<ModelledFormat> {
  protected:
   void run_seeds(uint64_t seed_count, const std::function<void(uint64_t)>& run_seed) {
     const uint64_t first_seed = 1000 * static_cast<uint64_t>(GTEST_FLAG_GET(random_seed));
@@ -194,8 +235,7 @@ TEST_P(EngineModelTest, ScanContinuesAfterManyDeletedRows) {
   SimulatedFileSystem file_system(device);
   EngineOptions options = make_engine_options(kDirectory, true);
   options.write_buffer_bytes = 64 * kMebibyte;
-  const std::shared_ptr<Engine> engine =
-      *make_simulated_opener(GetParam(), 1)(file_system, options);
+  const std::shared_ptr<Engine> engine = *make_modelled_opener(GetParam(), 1)(file_system, options);
   std::array<MutationList, 3> batches;
   std::vector<Bytes> expected_keys;
   for (uint64_t number = 0; number <= kRowCount; ++number) {
@@ -224,7 +264,7 @@ TEST_P(EngineModelTest, ScanContinuesAfterManyDeletedRows) {
 
 // One history is repeated with a crash after each of its modifications of the disk.
 TEST_P(EngineModelTest, CrashAtEveryWrite) {
-  run_seeds(GetParam() == EngineFormat::native ? 12 : 2, [](uint64_t seed) {
+  run_seeds(GetParam() == ModelledFormat::native ? 12 : 2, [](uint64_t seed) {
     bool has_crashed = true;
     for (uint64_t write_count = 0; has_crashed && !HasFailure(); ++write_count) {
       SCOPED_TRACE(fmt::format("write_count {}", write_count));
@@ -368,11 +408,15 @@ TEST_P(EngineModelTest, DamagedFile) {
   EXPECT_GT(detection_count, 50);
 }
 
+std::string get_format_name(const testing::TestParamInfo<ModelledFormat>& info) {
+  static constexpr std::array kNames = {"rocksdb", "native", "converting"};
+  return kNames.at(static_cast<size_t>(info.param));
+}
+
 INSTANTIATE_TEST_SUITE_P(Engines, EngineModelTest,
-                         testing::Values(EngineFormat::rocksdb, EngineFormat::native),
-                         [](const auto& info) {
-                           return info.param == EngineFormat::native ? "native" : "rocksdb";
-                         });
+                         testing::Values(ModelledFormat::rocksdb, ModelledFormat::native,
+                                         ModelledFormat::converting),
+                         get_format_name);
 
 }  // namespace
 }  // namespace cirrus::simulator

@@ -55,17 +55,6 @@ TEST_P(EngineSelection, DirectoryWithoutAManifestIsCorruptAndUnchanged) {
   EXPECT_EQ(device_.image.list_files(), paths);
 }
 
-TEST_P(EngineSelection, DirectoryWithBothManifestsIsCorruptAndUnchanged) {
-  ASSERT_TRUE(open_engine(get_other_format(), "other", true).is_ok());
-  const std::vector<std::string> names = *file_system_.list_directory("other");
-  for (const std::string& name : names) {
-    ASSERT_TRUE(file_system_.rename("other/" + name, "engine/" + name).is_ok());
-  }
-  const std::vector<std::string> paths = device_.image.list_files();
-  EXPECT_TRUE(open_engine(GetParam(), "engine", true).has_error(ErrorCode::data_corrupt));
-  EXPECT_EQ(device_.image.list_files(), paths);
-}
-
 INSTANTIATE_TEST_SUITE_P(Engines, EngineSelection,
                          testing::Values(EngineFormat::rocksdb, EngineFormat::native),
                          [](const auto& info) {

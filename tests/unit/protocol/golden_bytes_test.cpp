@@ -40,6 +40,7 @@
 #include "roles/backup/task_messages.h"
 #include "roles/log/log_directory.h"
 #include "roles/log/log_entries.h"
+#include "roles/storage/conversion/conversion_format.h"
 #include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/memory_reservation.h"
@@ -134,6 +135,7 @@ Samples make_samples() {
       {"stored.storage_manifest", encode_sample<storage::Manifest>()},
       {"stored.former_copy", encode_sample<FormerCopy>()},
       {"stored.version_marker", encode_sample<storage::VersionMarker>()},
+      {"stored.conversion_state", encode_sample<conversion::ConversionState>()},
       {"stored.backup_identity", encode_sample<backup::StoreIdentity>()},
       {"stored.backup_manifest", encode_sample<backup::Manifest>()},
       {"stored.backup_index", encode_sample<backup::IndexPartition>()},

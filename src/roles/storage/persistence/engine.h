@@ -131,6 +131,10 @@ class Engine {
   // parts of equal bytes.
   virtual std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) = 0;
 
+  // Frees the files that have only keys below `end_key`, with no compaction. The rows below that
+  // key are undefined afterwards. An engine may ignore it. Requires: a batch has been written.
+  virtual Status drop_files_below(BytesView /*end_key*/) { return {}; }
+
   // Null unless the engine converts its rows to another format. It never blocks.
   virtual EngineConversion* get_conversion() { return nullptr; }
 };

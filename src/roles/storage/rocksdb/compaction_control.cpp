@@ -99,9 +99,10 @@ Result<bool> CompactionControl::run_step(const std::vector<Bytes>& table_boundar
   TreeShape shape = read_shape();
   CIRRUS_RETURN_IF_ERROR(tables_.refresh());
   measure_tables(shape);
+  const int trigger = std::min(choose_level0_trigger(shape, batch_bytes_, read_count_),
+                               should_minimize_level0_ ? kMinLevel0Trigger : kMaxLevel0Trigger);
   CIRRUS_RETURN_IF_ERROR(
-      set_options(choose_level0_trigger(shape, batch_bytes_, read_count_),
-                  should_compress(sum_tables(*tables_.get_current()), batch_bytes_)));
+      set_options(trigger, should_compress(sum_tables(*tables_.get_current()), batch_bytes_)));
   for (const Compaction& compaction :
        {select_split(shape, table_boundaries), select_small_files(shape, batch_bytes_),
         select_reclamation(shape, batch_bytes_)}) {

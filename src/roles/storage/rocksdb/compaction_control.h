@@ -32,6 +32,9 @@ class CompactionControl {
   // Call it after a batch is ingested. `read_count` counts the reads since the previous call.
   void finish_batch(uint64_t read_count);
 
+  // Keeps level 0 small from now on, because only the files of lower levels can be dropped.
+  void minimize_level0() { should_minimize_level0_ = true; }
+
   // These two implement Engine::run_compaction_step() and Engine::stop_compaction().
   Result<bool> run_step(const std::vector<Bytes>& table_boundaries);
   void stop();
@@ -49,6 +52,7 @@ class CompactionControl {
   rocksdb::Options options_;  // As the database was opened.
   std::atomic<bool> is_started_ = false;
   std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> should_minimize_level0_ = false;
   std::atomic<uint64_t> read_count_ = 0;
 
   // Of the thread that writes batches.

@@ -7,8 +7,6 @@
 namespace cirrus::rocksdb_engine {
 namespace {
 
-// At most two small files exist, and they alone must not start a compaction.
-constexpr int kMinLevel0Trigger = 3;
 constexpr uint64_t kSmallFilesPerBatch = 4;
 
 // Level 0 may hold this many bytes for each byte below it. Size estimates count its overwritten

@@ -13,6 +13,8 @@
 namespace cirrus::rocksdb_engine {
 
 inline constexpr int kMaxLevel0Trigger = 16;
+// At most two small files exist, and they alone must not start a compaction.
+inline constexpr int kMinLevel0Trigger = 3;
 
 // The target size of the level into which level 0 compacts, and also the limit of level 0.
 inline constexpr uint64_t kBaseLevelBatchCount = kCompactionBatchCount / 2;

@@ -1,5 +1,6 @@
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/utilities/checkpoint.h>
 
@@ -152,6 +153,18 @@ class RocksDbEngine final : public Engine {
     return file_bytes <= kMaxScannedFileBytes * part_count
                ? find_split_keys_by_scan(*this, range, part_count)
                : find_split_keys_by_bisection(*tables_.get_current(), range, part_count);
+  }
+
+  Status drop_files_below(BytesView end_key) override {
+    const std::scoped_lock lock(write_mutex_);
+    compactions_.minimize_level0();
+    const rocksdb::Slice end = to_slice(end_key);
+    Status status = to_status(rocksdb::DeleteFilesInRange(
+        database_.get(), database_->DefaultColumnFamily(), nullptr, &end, /*include_end=*/false));
+    if (status.is_ok()) return refresh_tables();
+    // A write of the MANIFEST has failed.
+    obsolete_files_->forbid_deletion();
+    return status;
   }
 
  private:
