@@ -55,7 +55,7 @@ checksums 7-11%, and most of the rest was the kernel. Every later version waits,
 
 ## Results
 
-`docs/contention.md` has the runs beside 0.1.0. All but the first version's ran on a loaded machine, and the builds also differ in other changes, so the gains of the longer pause
+`journal/measurements/contention.md` has the runs beside 0.1.0. All but the first version's ran on a loaded machine, and the builds also differ in other changes, so the gains of the longer pause
 and of the background page faults were not measured apart.
 
 - A bulk writer beside one commit a second keeps 84-109% of its preceding run alone, against 7-8%.

@@ -31,7 +31,7 @@ Figures from the shared development machine were unusable for ratios, so each wo
 with both systems on it. Those machines are noisy too: one `point-read` series gave 371,541, 198,919 and 106,830/s while
 FoundationDB, in between, gave 51,060, 65,840 and 39,214. Only alternation makes the ratios meaningful.
 
-A first full round, at commit 518f56e, gave a better headline than the round in `docs/performance.md`:
+A first full round, at commit 518f56e, gave a better headline than the round in `journal/measurements/performance.md`:
 
 | Rate | Worst p99 (ms) | Per server core | FoundationDB (memory engine) | Ratio |
 |---|---|---|---|---|

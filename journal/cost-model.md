@@ -65,7 +65,7 @@ The second only shows that neither system saturated. The packet limit did reprod
 
 ## Saturation
 
-Four real runs on 30 and 36 machines were offered 1,000,000/s and completed less (`docs/fleet.md`). The model was first run on them
+Four real runs on 30 and 36 machines were offered 1,000,000/s and completed less (`journal/measurements/fleet.md`). The model was first run on them
 unchanged, and then with one change at a time. Figures are thousands of commits/s, for 1 to 3 simulated seconds.
 
 | Storage nodes, commit proxies, client processes | Real | Unchanged | With 2.3 µs for each KiB | And 10 packets in flight | And 2 instead |

@@ -104,7 +104,7 @@ Two changes have a measured mechanism, but no latency gain that stands out from 
 - *Shared answers.* A confirmed read version batch answers the earlier ones, so one slow log no longer delays its whole batch.
 
 In simulation the new layout and intervals cut the p50 from 18 to 13 ms read-only and from 39 to 31 ms writing. On the fleet
-(`docs/fleet.md`) they went from 23 to 17 ms and from 61 to 51 ms, while the p99 rose because of one starved client machine.
+(`journal/measurements/fleet.md`) they went from 23 to 17 ms and from 61 to 51 ms, while the p99 rose because of one starved client machine.
 Capping the commit interval's growth at two log groups was taken back: with eight, it would double the sequencer's reports.
 
 Rejected on paper: sending the first read together with the read version request. Storage would answer from before the version
@@ -185,7 +185,7 @@ The 30-minute soak (commit e865339) had 49 faults, among them 10 wiped machines 
 Log directories stayed at or below 193 MB. The machines' anonymous memory stayed between 336 and 909 MB; it followed the
 storage caches, which refill after each restart, and one machine rose throughout, from 349 to 809 MB, under a 2 GiB budget.
 
-The soak was repeated on commit 41f98f6 (`docs/fleet.md`), after a rehearsal of five minutes and six faults on 621ceb5 that had no violation
+The soak was repeated on commit 41f98f6 (`journal/measurements/fleet.md`), after a rehearsal of five minutes and six faults on 621ceb5 that had no violation
 either. A 512 MiB limit let the storage caches fill within minutes, so this time the memory has a plateau. The status was sampled from the
 client machine, because a replaced machine takes its own records with it. Once, a log disk at 20 operations/s
 let commits through about every 0.2 s for 5 s, and `hot-range`, whose commits are serial, built a backlog of 5.6 s.

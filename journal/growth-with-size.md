@@ -4,7 +4,7 @@
 
 No operation may grow faster than its input. `benchmarks/measure_growth.py` and `benchmarks/time_python_binding.py` run each
 untuned case at sizes n and 10n. The figures here come from single runs on shared cores, at a load average near 80; the final ones
-are in [the performance page](../docs/performance.md).
+are in [the performance page](measurements/performance.md).
 
 ## Read-your-writes
 

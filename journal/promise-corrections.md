@@ -30,7 +30,7 @@ A model that listed the promises of 0.2.0 found 36 such cases. A correction chan
 | Client count | The limit counts connections. Counting processes would let one of them exhaust a node's descriptors. |
 | Space after a clear | The time grows with the data, so the manual links the measurement. The reclamation resumes after a restart. |
 | Wait in a salvage; loss in a forced recovery | The salvage was rewritten, and both pages state its one wait of 30 s. |
-| Resolver count | `docs/fleet.md` reports runs of 0.1.0, and says so. Nothing changed. |
+| Resolver count | `journal/measurements/fleet.md` reports runs of 0.1.0, and says so. Nothing changed. |
 | Refusals outside recoveries | Memory and disks are finite, so overload and full disks must refuse requests, and a quota exists to do so. A retry cannot end a full disk or an exceeded storage quota. No refusal is a wrong answer. |
 | No exit on a full disk | `ENOSPC` at the sync of a file now ends no node. A failed sync of a directory still does: its entries cannot be written again, so continuing could lose commits. |
 | Causes of `server_overloaded` | The narrow text described only the commit queue, and now links the other causes. Waiting instead would need unbounded memory. |

@@ -2,7 +2,7 @@
 
 ## Method
 
-`docs/slice.md` has the layout. The steps of `slice.py` ran one by one on the machines; its `run` command has only run on loopback. Disks of
+`journal/measurements/slice.md` has the layout. The steps of `slice.py` ran one by one on the machines; its `run` command has only run on loopback. Disks of
 24 GB had to hold three systems, hence 50 million keys. The systems were restarted for each run, with a warm-up of about 20 s.
 
 Two errors of the method:

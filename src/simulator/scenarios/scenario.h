@@ -76,7 +76,7 @@ RunResult run_peak_calibration_scenario(const RunRequest& request);
 RunResult run_many_clients_calibration_scenario(const RunRequest& request);
 RunResult run_few_clients_calibration_scenario(const RunRequest& request);
 
-// The same for the open loop of docs/slice.md, with the data in memory.
+// The same for the open loop of the slice, with the data in memory.
 RunResult run_slice_calibration_scenario(const RunRequest& request);
 
 }  // namespace cirrus::simulator

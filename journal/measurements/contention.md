@@ -1,6 +1,8 @@
 # Hot keys, noisy neighbors and overload
 
-These are measured figures; [the design page](design/contention.md) describes the mechanisms. Each table comes from one or two
+These runs are of versions up to 0.3.0, with RocksDB. [The manual](../../docs/performance.md) has the current figures.
+
+These are measured figures; [the design page](../../docs/design/contention.md) describes the mechanisms. Each table comes from one or two
 scenarios of `benchmarks/contention.py`, with every answer checked:
 
 ```sh
@@ -108,7 +110,7 @@ Bold figures are over twice the p99 alone. A 10 MB commit is indivisible, and de
 ## Overload
 
 Both scenarios had 1 stateless, 3 log and 3 storage nodes, and no run had a recovery. `overload`, 3 s: `tenant-mix` offered at three times
-the closed-loop peak, by 30,000 clients. The stateless node limits the peak, and now also checks [first reads](design/client.md#first-reads).
+the closed-loop peak, by 30,000 clients. The stateless node limits the peak, and now also checks [first reads](../../docs/design/client.md#first-reads).
 
 | Version | Peak (/s) | Goodput | Largest node: without, with storage (MiB) |
 |---|---|---|---|

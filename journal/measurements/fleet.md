@@ -1,6 +1,8 @@
 # A fleet
 
-The figures on this page are real, and those of version 0.1.0; [the slice](slice.md) has current ones. [simulator.md](simulator.md#fleet) has the simulated ones, and
+These runs are of versions up to 0.3.0, with RocksDB. [The manual](../../docs/performance.md) has the current figures.
+
+The figures on this page are real, and those of version 0.1.0; [the slice](slice.md) has current ones. [simulator.md](../../docs/simulator.md#fleet) has the simulated ones, and
 [performance.md](performance.md#sizing) a sizing guide. All are single runs of `tenant-mix` on 4,000 tenants, with every answer
 checked. No run had a violation.
 

@@ -1,5 +1,7 @@
 # The slice
 
+These runs are of versions up to 0.3.0, with RocksDB. [The manual](../../docs/performance.md) has the current figures.
+
 The slice is `tenant-mix` on a tenth of a 300-node cluster: separate machines, TLS, default settings, many light clients, and data on
 disk. [Figures from one machine](performance.md) with data in memory do not predict it.
 
