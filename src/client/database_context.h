@@ -23,7 +23,8 @@ struct DatabaseContext {
         read_versions(runtime, follower, read_version_proxies, options, observation),
         locations(transport, read_version_proxies, options),
         storage(transport, follower, locations, options),
-        committer(transport, follower, read_versions, storage, options, observation),
+        committer(transport, follower, read_version_proxies, read_versions, storage, options,
+                  observation),
         default_tenant(locations.get_entry(options.default_tenant_name)) {}
 
   // For a request without a read version, whose reply may come from a restored cluster.

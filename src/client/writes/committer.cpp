@@ -24,10 +24,12 @@ size_t get_byte_size(const CommitRequest& request) {
 }  // namespace
 
 Committer::Committer(rpc::Transport& transport, ViewFollower& follower,
-                     ReadVersionBatcher& read_versions, StorageReader& storage,
-                     const DatabaseOptions& options, VersionObservation& observation)
+                     ProxyCaller& read_version_proxies, ReadVersionBatcher& read_versions,
+                     StorageReader& storage, const DatabaseOptions& options,
+                     VersionObservation& observation)
     : runtime_(transport.get_runtime()),
       follower_(follower),
+      read_version_proxies_(read_version_proxies),
       read_versions_(read_versions),
       storage_(storage),
       options_(options),
@@ -188,7 +190,33 @@ Task<Result<Version>> Committer::fetch_expiry(Duration margin, bool has_arrived_
 }
 
 Task<Result<CommitReply>> Committer::find_outcome(size_t proxy_index, FindOutcomeRequest request) {
-  const TenantId bucket_id = get_outcome_bucket(proxy_index);
+  request.context.tenant = get_outcome_bucket(proxy_index);
+  std::optional<Result<CommitReply>> outcome;
+  co_await race(store_result(find_outcome_in_storage(request), outcome),
+                store_result(find_outcome_in_logs(request), outcome));
+  co_return *std::move(outcome);
+}
+
+Task<Result<CommitReply>> Committer::find_outcome_in_logs(FindOutcomeRequest request) {
+  while (true) {
+    // The read version also shows that the cluster still has the history of the commit.
+    const Future<Result<Version>> read_version = read_versions_.request_read_version();
+    const Result<Version>& version = co_await read_version;
+    co_await sleep_for(options_.stall_timeout);
+    if (!version.is_ok() || *version < request.expiry_version) continue;
+    request.context.version = *version;
+    const std::optional<size_t> proxy_index = read_version_proxies_.choose_instance();
+    if (!proxy_index.has_value()) continue;
+    const Result<FindOutcomeReply> reply =
+        co_await read_version_proxies_.call_instance(*proxy_index, request);
+    if (!reply.is_ok()) continue;
+    if (reply->outcome == FindOutcomeReply::Outcome::committed) co_return reply->commit;
+    co_return Error{ErrorCode::commit_expired, {}};
+  }
+}
+
+Task<Result<CommitReply>> Committer::find_outcome_in_storage(FindOutcomeRequest request) {
+  const TenantId bucket_id = request.context.tenant;
   TenantShards& bucket = outcome_buckets_.try_emplace(bucket_id, bucket_id).first->second;
   // Any key locates the bucket. One for each client spreads the lookups over its replicas.
   const Bytes replica_key = '\0' + encode_big_endian(request.id.client);

@@ -13,9 +13,9 @@ namespace cirrus::client {
 // Sends commits so that each applies at most once, and finds the outcome when a reply is lost.
 class Committer {
  public:
-  Committer(rpc::Transport& transport, ViewFollower& follower, ReadVersionBatcher& read_versions,
-            StorageReader& storage, const DatabaseOptions& options,
-            VersionObservation& observation);
+  Committer(rpc::Transport& transport, ViewFollower& follower, ProxyCaller& read_version_proxies,
+            ReadVersionBatcher& read_versions, StorageReader& storage,
+            const DatabaseOptions& options, VersionObservation& observation);
 
   // Sets the id and the expiry of `request`, anew for each transmission. After any error but
   // commit_unknown_result_fatal and commit_outcome_denied, the commit has not applied and never
@@ -41,12 +41,16 @@ class Committer {
   // Returns the commit's position, commit_unknown_result_fatal, commit_outcome_denied, or
   // commit_expired if it never applies.
   Task<Result<CommitReply>> find_outcome(size_t proxy_index, FindOutcomeRequest request);
+  Task<Result<CommitReply>> find_outcome_in_storage(FindOutcomeRequest request);
+  // Returns only with a final outcome, and only if find_outcome_in_storage() is late.
+  Task<Result<CommitReply>> find_outcome_in_logs(FindOutcomeRequest request);
 
   Future<Version> watch_commit(size_t proxy_index, Version version);
   Task<> await_commit(size_t proxy_index, Version version, Future<Version> committed_version);
 
   Runtime& runtime_;
   ViewFollower& follower_;
+  ProxyCaller& read_version_proxies_;
   ReadVersionBatcher& read_versions_;
   StorageReader& storage_;
   const DatabaseOptions& options_;

@@ -1,8 +1,8 @@
 #include "roles/backup/tenant_copier.h"
 
 #include "backup/history_check.h"
+#include "cluster/streams/stream_span_reader.h"
 #include "roles/backup/page_copy.h"
-#include "roles/backup/stream_span_reader.h"
 
 namespace cirrus::backup {
 namespace {

@@ -1,9 +1,9 @@
 #include "roles/backup/worker.h"
 
 #include "backup/history_check.h"
+#include "cluster/streams/stream_span_reader.h"
 #include "roles/backup/mutation_collector.h"
 #include "roles/backup/page_copy.h"
-#include "roles/backup/stream_span_reader.h"
 
 namespace cirrus::backup {
 namespace {

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/quotas/rate_quota.h"
 #include "protocol/staging_tenant.h"
+#include "roles/read_version_proxy/outcome_log_reader.h"
 #include "roles/read_version_proxy/shard_locator.h"
 #include "roles/read_version_proxy/version_batcher.h"
 #include "rpc/service.h"
@@ -41,10 +42,12 @@ class ReadVersionProxy final : public Role {
         start_version_(context.views.get()->get_generation().start_version),
         health_(context, RoleKind::read_version_proxy, service),
         batcher_(context, options, health_),
+        outcome_reader_(context),
         service_(context.transport, service) {
     service_.add_handler(this, &ReadVersionProxy::handle_read_version);
     service_.add_handler(this, &ReadVersionProxy::handle_locate);
     service_.add_handler(this, &ReadVersionProxy::handle_find_tenant);
+    service_.add_handler(this, &ReadVersionProxy::handle_find_outcome);
   }
 
   RoleHealth get_health() const override { return health_.get_health(); }
@@ -99,6 +102,11 @@ class ReadVersionProxy final : public Role {
 
   Task<> handle_find_tenant(FindTenantRequest request, rpc::Responder<FindTenantReply> responder) {
     responder.send_result(co_await find_tenant(std::move(request.name), responder.get_principal()));
+  }
+
+  Task<> handle_find_outcome(FindOutcomeRequest request,
+                             rpc::Responder<FindOutcomeReply> responder) {
+    responder.send_result(co_await outcome_reader_.find_outcome(request));
   }
 
   Task<Result<LocateReply>> locate(LocateRequest request, rpc::Principal principal) {
@@ -171,6 +179,7 @@ class ReadVersionProxy final : public Role {
   uint64_t miss_count_ = 0;
   HealthReporter health_;
   VersionBatcher batcher_;
+  OutcomeLogReader outcome_reader_;
   rpc::Service service_;
 };
 

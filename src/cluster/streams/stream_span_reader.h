@@ -4,7 +4,7 @@
 #include "cluster/streams/stream_cursor.h"
 #include "runtime/combinators.h"
 
-namespace cirrus::backup {
+namespace cirrus {
 
 // Above the time that a cursor needs to try every replica several times.
 inline constexpr Duration kStreamTimeout = 5s;
@@ -47,4 +47,4 @@ class StreamSpanReader {
   Version position_;
 };
 
-}  // namespace cirrus::backup
+}  // namespace cirrus
