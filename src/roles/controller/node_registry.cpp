@@ -153,19 +153,23 @@ void NodeRegistry::update_storage_stall(NodeRecord& record, const NodeReport& re
 
 void NodeRegistry::update_disk_speed(NodeRecord& record, Duration interval) const {
   const bool was_slow = record.disk_speed.is_slow();
-  record.disk_speed.record_stall(record.report.disk_stall,
-                                 find_log_peer_stall(record.report.node.id), interval, options_);
+  const Duration stall = record.report.disk_stall;
+  const auto peers = find_log_peer_stalls(record.report.node.id);
+  record.disk_speed.record_stall(stall, peers ? peers->recent_stall : 0s, interval, options_);
+  record.recurring_stalls.record_sample(stall, peers ? &*peers : nullptr, interval);
   if (!was_slow && record.disk_speed.is_slow()) CIRRUS_PROBE("the controller detects a slow disk");
 }
 
-Duration NodeRegistry::find_log_peer_stall(NodeId node) const {
-  std::optional<Duration> least_stall;
+std::optional<RecurringStalls::PeerStalls> NodeRegistry::find_log_peer_stalls(NodeId node) const {
+  std::optional<RecurringStalls::PeerStalls> least;
   for (auto [entry, end] = log_peers_.equal_range(node); entry != end; ++entry) {
     if (!is_alive(entry->second)) continue;
-    const Duration stall = find_node(entry->second)->disk_speed.get_recent_stall();
-    least_stall = std::min(least_stall.value_or(stall), stall);
+    const NodeRecord& peer = *find_node(entry->second);
+    if (!least.has_value()) least = {Duration::max(), Duration::max()};
+    least->recent_stall = std::min(least->recent_stall, peer.disk_speed.get_recent_stall());
+    least->stalled_time = std::min(least->stalled_time, peer.recurring_stalls.get_stalled_time());
   }
-  return least_stall.value_or(Duration());
+  return least;
 }
 
 void NodeRegistry::update_engine_speed(NodeRecord& record, Duration interval) {

@@ -10,6 +10,7 @@
 #include "roles/controller/controller.h"
 #include "roles/controller/failure_detection/disk_speed.h"
 #include "roles/controller/failure_detection/progress_monitor.h"
+#include "roles/controller/failure_detection/recurring_stalls.h"
 #include "roles/controller/failure_detection/speed_comparison.h"
 #include "roles/controller/placement/proxy_demand.h"
 
@@ -34,6 +35,7 @@ struct NodeRecord {
   Duration last_healthy_time{};
 
   DiskSpeed disk_speed;
+  RecurringStalls recurring_stalls;
   EngineSpeed engine_speed;
   bool is_space_low = false;
   // A log recruitment has waited for space. Since then, none has succeeded, and either space is
@@ -182,7 +184,7 @@ class NodeRegistry {
   void record_zone_fault(const NodeRecord& record);
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval);
   void update_disk_speed(NodeRecord& record, Duration interval) const;
-  Duration find_log_peer_stall(NodeId node) const;
+  std::optional<RecurringStalls::PeerStalls> find_log_peer_stalls(NodeId node) const;
   ProbeTimes get_comparable_probe_times(const NodeRecord& record) const;
   void update_engine_speed(NodeRecord& record, Duration interval);
   void update_disk_space(NodeRecord& record) const;

@@ -38,8 +38,28 @@ bool delay_reads(FaultContext& context, Process& /*target*/) {
   return true;
 }
 
+// Each stall is shorter than the time after which a hung disk ends the generation.
+void repeat_stalls(FaultContext& context, Process& target, Duration duration) {
+  const Duration stall = context.random.draw_duration(300ms, 1200ms);
+  const Duration period = stall + context.random.draw_duration(500ms, 1s);
+  const auto has_ended = std::make_shared<bool>(false);
+  for (Duration delay{}; delay < duration; delay += period) {
+    context.world.call_after(delay, [&target, stall, has_ended] {
+      if (!*has_ended) target.stall_disk(stall);
+    });
+  }
+  context.end_fault_after(duration, [&target, has_ended] {
+    *has_ended = true;
+    target.stall_disk({});
+  });
+}
+
 bool hang_disk(FaultContext& context, Process& target) {
   const Duration duration = context.draw_duration();
+  if (context.random.draw_boolean(0.3)) {
+    repeat_stalls(context, target, duration);
+    return true;
+  }
   target.stall_disk(duration);
   context.end_fault_after(duration, [&target] { target.stall_disk({}); });
   return true;

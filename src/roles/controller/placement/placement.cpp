@@ -30,6 +30,7 @@ constexpr uint32_t kSlowNodeLoad = 3;
 
 // If only unfit nodes are left, the least unfit one gets the role.
 constexpr uint32_t kDrainedUnfitness = 1;
+constexpr uint32_t kRecurringStallUnfitness = 1;
 constexpr uint32_t kLowSpaceUnfitness = 2;
 constexpr uint32_t kSlowDiskUnfitness = 4;
 constexpr uint32_t kSlowLinkUnfitness = 64;
@@ -290,6 +291,7 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
   if (record.report.is_stopping) cost.unfitness += kStoppingUnfitness;
   if (kind == RoleKind::log) {
     if (record.is_space_low) cost.unfitness += kLowSpaceUnfitness;
+    if (record.recurring_stalls.is_worse_than_peers()) cost.unfitness += kRecurringStallUnfitness;
     if (record.disk_speed.is_slower_than_peers()) cost.unfitness += kSlowDiskUnfitness;
     if (candidate.has_hung_disk) cost.penalty += kHungDiskPenalty;
   } else {

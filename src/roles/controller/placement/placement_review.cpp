@@ -220,6 +220,14 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
     for (const auto& [id, record] : registry_.get_records()) {
       if (record.disk_speed.is_slower_than_peers()) fault.blamed_nodes.insert(id);
     }
+    for (const NodeId node : list_generation_nodes(view)) {
+      const NodeRecord* record = registry_.find_node(node);
+      if (record == nullptr || !record->recurring_stalls.is_worse_than_peers()) continue;
+      CIRRUS_PROBE("a log leaves a disk that stalls repeatedly");
+      fault.reason =
+          fmt::format("the disk of node {} stalls repeatedly", registry_.describe_node(node));
+      fault.blamed_nodes.insert(node);
+    }
     return fault;
   }
 
