@@ -57,11 +57,16 @@ uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
   return std::max(1U, std::min(needed_count, max_count));
 }
 
-// Lower is better. Each client of a proxy that moves to another node needs a new connection.
+bool is_proxy(const RoleHealth& role) {
+  return role.kind == RoleKind::commit_proxy || role.kind == RoleKind::read_version_proxy;
+}
+
+// Lower is better. Each client of a proxy that moves to another node needs a new connection. The
+// clients also make its node look slow, so this outranks the speed at the moment.
 int rank_client_connections(RoleKind kind, const NodeReport& report) {
   int rank = 0;
   for (const RoleHealth& role : report.roles) {
-    if (role.kind != RoleKind::commit_proxy && role.kind != RoleKind::read_version_proxy) continue;
+    if (!is_proxy(role)) continue;
     if (role.kind == kind) return -1;
     rank = 1;
   }
@@ -116,7 +121,9 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
                        .penalty = registry.get_penalty(record),
                        .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
                                (id == controller ? kControllerLoad : 0),
-                       .zone_load = &zone_loads_[record.report.node.zone]};
+                       .zone_load = &zone_loads_[record.report.node.zone],
+                       .zone_proxy_count = &zone_proxy_counts_[record.report.node.zone]};
+    *candidates_[id].zone_proxy_count += std::ranges::count_if(record.report.roles, is_proxy);
   }
   for (const NodeId node : configuration.drained_nodes) {
     if (const auto entry = candidates_.find(node); entry != candidates_.end()) {
@@ -323,8 +330,8 @@ const Placement::Candidate* Placement::find_best_candidate(RoleKind kind, NodeSp
                                                            : count_colocated_members(group, node);
     return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness,
                       colocated_count, cost.penalty, would_delay, cost.contention,
-                      candidate.is_slow, *candidate.zone_load,
-                      rank_client_connections(kind, candidate.record->report));
+                      rank_client_connections(kind, candidate.record->report), candidate.is_slow,
+                      *candidate.zone_load, *candidate.zone_proxy_count);
   };
   const Candidate* best = nullptr;
   for (const auto& [id, candidate] : candidates_) {

@@ -100,6 +100,7 @@ class Placement {
     uint32_t penalty = 0;
     uint32_t load = 0;
     uint32_t* zone_load = nullptr;
+    uint32_t* zone_proxy_count = nullptr;
   };
 
   void add_proxies_for_load(uint32_t machine_count, uint32_t node_count, RoleCounts& counts) const;
@@ -115,6 +116,8 @@ class Placement {
   const ClusterConfiguration& configuration_;
   std::map<NodeId, Candidate> candidates_;
   std::map<std::string_view, uint32_t> zone_loads_;
+  // The proxies that run now. They will probably stay, even if they have not been placed yet.
+  std::map<std::string_view, uint32_t> zone_proxy_counts_;
   PlacementCost cost_;
   size_t role_count_ = 0;
 };
