@@ -69,3 +69,21 @@ CPU, a slow disk and a slow network were each tested in the simulator only.
 
 A profile of seeds 1001 to 1040 was flat: no function of the project took more than 1.5%, and `memmove`, `memcmp` and page faults took
 3% to 4% each. Nothing was changed.
+
+## A recovery moved healthy proxies
+
+With 12,000 TLS clients, the loss of a log moved a healthy commit proxy in 2 of 10 real trials, and all its clients reconnected. The ranking put the
+clients' connections last. `ProxyRetention.*` shows two causes in the simulator: the proxy's node is slow at the moment, which its own clients can
+cause, and the new log lands in the proxy's zone. The connections now outrank both. They stay below contention, so a proxy still leaves a node that it shares.
+
+Logs and further proxies are placed before the read version proxies, so on a tie they now avoid the zones of running proxies.
+
+## One machine was blamed again and again
+
+On the fleet, five of seven recoveries without a fault blamed one machine, once with better figures than its peers'. The logs of that run are gone, so this cause is from
+reading. A snapshot lists a node for 30 minutes or more. If that node kept or regained a role, any lower contention started a recovery in its name, even
+after it had become fast, and without the usual test for nodes that have just failed. `MachineThatIsFastAgainIsNotBlamed` reproduces such a recovery.
+
+A snapshot now justifies only the end of the generation in which it was taken, and only if a role leaves a node that is still slow. A node that stays slow with a role
+enters the next snapshot. The first version of the fix still failed that test: the slow node's extra penalty made it equal to spares that had just failed, so the same recovery
+followed as "less busy nodes are available".

@@ -297,6 +297,28 @@ TEST_F(SlowMachinePlacement, RolesStayUnlessAnIdleMachineCanTakeThem) {
   EXPECT_EQ(view.read_version_proxies, proxies);
 }
 
+TEST_F(SlowMachinePlacement, MachineThatIsFastAgainIsNotBlamed) {
+  reports[1].probe_times = kSlowTimes;
+  ASSERT_TRUE(is_recovery_proposed_within(30s));
+  for (const NodeId spare : {4, 5, 6}) registry.record_fault(spare);
+  start_generation();
+  ASSERT_TRUE(get_log_nodes().contains(1));
+  reports[1].probe_times = ProbeTimes{40us, 1ms, 900us};
+  EXPECT_FALSE(is_recovery_proposed_within(600s));
+}
+
+TEST_F(SlowMachinePlacement, SlowMachineThatKeptItsLogIsVacatedByTheNextSnapshot) {
+  reports[1].probe_times = kSlowTimes;
+  ASSERT_TRUE(is_recovery_proposed_within(30s));
+  for (const NodeId spare : {4, 5, 6}) registry.record_fault(spare);
+  start_generation();
+  ASSERT_TRUE(get_log_nodes().contains(1));
+  EXPECT_FALSE(is_recovery_proposed_within(90s));
+  ASSERT_TRUE(is_recovery_proposed_within(20s));
+  start_generation();
+  EXPECT_FALSE(get_log_nodes().contains(1));
+}
+
 // Each minute, each machine is slow with a probability of 20%.
 TEST_F(SlowMachinePlacement, NoisyMachinesCauseOneNeedlessRecoveryInHalfAnHour) {
   constexpr int kMinuteCount = 240;

@@ -91,7 +91,7 @@ std::set<NodeId> SpeedComparison::select_nodes_to_vacate(const NodeSpeeds& nodes
   std::set<std::string_view> replaced_hosts;
   for (const auto& [id, start_time] : slow_start_times_) {
     const NodeSpeed& node = nodes.at(id);
-    if (!node.is_critical || is_avoided(id) || replaced_hosts.contains(node.host)) continue;
+    if (!node.is_critical || replaced_hosts.contains(node.host)) continue;
     if (now - start_time < options_.slow_machine_period) continue;
     const auto spare = std::ranges::find_if(nodes, [&](const auto& entry) {
       return entry.second.capabilities == node.capabilities &&

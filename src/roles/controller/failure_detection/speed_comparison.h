@@ -33,6 +33,7 @@ class SpeedComparison {
 
   bool is_slow(NodeId node) const { return slow_start_times_.contains(node); }
   bool is_avoided(NodeId node) const { return avoided_nodes_.contains(node); }
+  Duration get_snapshot_time() const { return snapshot_time_; }
 
   // Lists `times` beside those of the median node.
   std::string describe_times(const ProbeTimes& times) const;

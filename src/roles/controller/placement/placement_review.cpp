@@ -27,13 +27,21 @@ std::set<NodeId> list_generation_nodes(const ClusterView& view) {
   return nodes;
 }
 
-std::optional<std::string> describe_slow_node(const NodeRegistry& registry,
-                                              const ClusterView& view) {
+// Returns nothing unless an avoided node is still slow, and would lose a role to `proposed_roles`.
+std::optional<std::string> describe_slow_node(const NodeRegistry& registry, const ClusterView& view,
+                                              const GenerationRoles& proposed_roles) {
+  const SpeedComparison& speeds = registry.get_speeds();
+  const auto count_roles = [](const GenerationRoles& roles, NodeId node) {
+    return std::ranges::count(list_roles(roles.log_groups, roles.transaction_roles), node,
+                              [](const PlacedRole& role) { return role.instance.node.id; });
+  };
   for (const NodeId node : list_generation_nodes(view)) {
-    if (!registry.get_speeds().is_avoided(node) || !registry.is_alive(node)) continue;
+    if (!speeds.is_avoided(node) || !speeds.is_slow(node) || !registry.is_alive(node)) continue;
+    const GenerationRoles roles{view.get_generation().log_groups, view.transaction_roles};
+    if (count_roles(proposed_roles, node) >= count_roles(roles, node)) continue;
     const ProbeTimes times = registry.find_node(node)->report.probe_times.value_or(ProbeTimes());
     return fmt::format("node {} stays slower than its peers: {}", registry.describe_node(node),
-                       registry.get_speeds().describe_times(times));
+                       speeds.describe_times(times));
   }
   return std::nullopt;
 }
@@ -174,8 +182,8 @@ void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
   }
   for (const auto& [id, record] : registry_.get_records()) {
     if (!registry_.is_alive(record) || registry_.has_hung_disk(id)) continue;
-    initial_penalties_[record.report.node.address] =
-        registry_.get_penalty(record) + (registry_.get_speeds().is_avoided(id) ? 1 : 0);
+    initial_penalties_[record.report.node.address] = registry_.get_penalty(record);
+    if (registry_.get_speeds().is_avoided(id)) initial_avoided_nodes_.push_back(record.report.node);
   }
 }
 
@@ -188,7 +196,12 @@ bool PlacementReview::is_move_justified(const ClusterView& view, const Placement
   });
   if (has_busy_node) return true;
   Placement as_at_start(registry_, view.state.configuration, controller_);
-  as_at_start.raise_penalties(initial_penalties_);
+  std::map<Address, uint32_t> penalties = initial_penalties_;
+  const std::set<NodeId> used_nodes = list_generation_nodes(view);
+  for (const NodeInfo& node : initial_avoided_nodes_) {
+    if (!used_nodes.contains(node.id)) ++penalties[node.address];
+  }
+  as_at_start.raise_penalties(penalties);
   return as_at_start.place_generation(random_).is_ok() &&
          as_at_start.get_cost().contention < current.get_cost().contention;
 }
@@ -238,7 +251,10 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
                             registry_.get_commit_node_demand());
   const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
                              proposed.get_cost().penalty <= current.get_cost().penalty;
-  const std::optional<std::string> slowness = describe_slow_node(registry_, view);
+  // The placement of this generation has already used an earlier snapshot.
+  const bool has_new_snapshot = registry_.get_speeds().get_snapshot_time() > start_time_;
+  const std::optional<std::string> slowness =
+      has_new_snapshot ? describe_slow_node(registry_, view, *proposed_roles) : std::nullopt;
   const bool is_less_busy = proposed.get_role_count() == current.get_role_count() &&
                             proposed.get_cost().contention < current.get_cost().contention &&
                             (slowness.has_value() || is_move_justified(view, current));

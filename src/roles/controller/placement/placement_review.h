@@ -47,6 +47,7 @@ class PlacementReview {
   const ControllerOptions& options_;
   NodeId controller_;
   Random& random_;
+  Duration start_time_ = registry_.get_clock();
 
   // For each read version proxy, since when it has suspected a peer.
   std::map<rpc::ServiceId, Duration> accusation_start_times_;
@@ -54,6 +55,7 @@ class PlacementReview {
   std::map<NodeId, std::set<NodeId>> accusers_;
   // Of each known node when the generation began. That of a dead or hung node is the highest.
   std::map<Address, uint32_t> initial_penalties_;
+  std::vector<NodeInfo> initial_avoided_nodes_;  // See SpeedComparison.
   std::optional<Duration> improvement_start_time_;
 };
 
