@@ -177,3 +177,20 @@ Unit tests ran beside the slow-link runs, and simulator seeds beside both.
 
 **Open.** `shared` did not improve, because its link is already busy when it slows down. In the two slow runs the controller resigned 0.53 and 0.81 s into the fault, without
 first beginning a recovery itself, and the recovery took 60 ms. The cost is the time that the queue needs to exceed the failure timeout. False positives were not measured on separate machines.
+
+## A disk that stalls for 0.9 s in every 5 s
+
+The balance of time with and without a stall never rises at 18%, so such a log stayed for good, at a writing p99 of 893 ms. Weighting the balance was rejected on paper: its
+flag also makes a storage node suspect, and so moves data. A separate sum of the stalls that no other replica shares now makes the node unfit for logs only. It must
+also be four times that of some replica, because on disks that all stall independently a move gains nothing. `RecurringStall.*` covers the four cases in the simulator.
+An idle spare's stalls are not counted, so a second bad disk costs a second recovery.
+
+## False verdicts when stalls begin
+
+`commit_fan_out_benchmark --storage-nodes 3 --rate 200 --seconds 4` pauses each of about 50 processes for 10% of the time, for 33 ms on average (simulated). Nine of seeds 1 to 100 had a recovery.
+One trace showed two causes. Three other nodes had just answered late, but those probes were deferred for 2 s, so the timeout was still that of a quiet
+cluster. And the blamed node had resumed 3 ms before the verdict, which made it look cut off.
+
+A late probe now counts as soon as the same node answers in time, which a growing queue never does. A check is repeated if the timeout has grown meanwhile, or if the
+unreached nodes have resumed. With the three changes together, 3 of the same 100 seeds have a recovery, each for a node that was still silent.
+Those are pauses far above any that the controller has seen, which it cannot tell from a failure. The fleet was not run again.

@@ -214,6 +214,20 @@ TEST_F(FailureDetection, RepeatedBriefPausesStopCausingRecoveries) {
   EXPECT_LE(recovery_count, 2);
 }
 
+// Each pause is a little longer than the previous one, and the last exceed the initial timeout.
+TEST_F(FailureDetection, PausesOfOtherNodesRaiseTheTimeoutAtOnce) {
+  start_cluster(make_separate_role_options());
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  Duration pause = 100ms;
+  for (size_t round = 0; round < 6; ++round, pause += 20ms) {
+    Process& log = *logs[round % logs.size()];
+    log.pause();
+    get_world().call_after(pause, [&] { log.resume(); });
+    run_transactions(pause + 100ms);
+  }
+  EXPECT_EQ(recovery_count, 0);
+}
+
 // The controller's own probes see no delay.
 TEST_F(FailureDetection, RepeatedBriefCutsStopCausingRecoveries) {
   start_cluster();

@@ -13,7 +13,8 @@ constexpr int kTimeoutPartCount = 4;
 // Probes of all nodes share a wake-up while the timeout varies by less than this.
 constexpr Duration kProbeIntervalStep = 5ms;
 // The queue of a slow link grows gradually. If each late probe raised the timeout at once, the
-// timeout would stay above the growing round trip and never expire.
+// timeout would stay above the growing round trip and never expire. A timely probe of the same node
+// ends the deferral, because the delay was then a pause, and other nodes will have such pauses too.
 constexpr Duration kLateProbeDeferral = 2s;
 
 template <typename Value>
@@ -42,6 +43,7 @@ StallMonitor::StallMonitor(const ControllerContext& context)
 Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
   ProgressByNode progress;
   const auto get_stall = [&] { return find_maximum(progress, &ProgressReply::batch_wait); };
+  last_late_probes_.clear();
   TaskGroup probes(context_.runtime.get_scheduler());
   for (const auto& [node, peers] : links) probes.spawn(probe_node(node, progress[node.id]));
 
@@ -49,16 +51,19 @@ Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
   // The first check needs no stall. It opens the connections of new read version proxies.
   for (Duration min_timeout = context_.options.link_check_timeout;; min_timeout = {}) {
     const Duration ping_timeout = std::max(min_timeout, get_ping_timeout(progress));
+    const Instant start_time = context_.runtime.get_time();
     LinkCheck check = co_await check_links(context_.transport, links, ping_timeout);
     const bool has_stall_lasted = get_stall() >= get_ping_timeout(progress);
     // If the whole network is slow, each controller would otherwise suspect itself in turn.
     has_check_passed |= check.blamed_nodes.empty();
+    const bool is_outdated = get_ping_timeout(progress) > ping_timeout + ping_timeout / 8 ||
+                             has_pause_ended(check, start_time, ping_timeout);
     const bool is_conclusive = !check.broken_links.empty() && !check.may_be_overloaded &&
-                               (has_check_passed || !check.is_caller_suspect);
+                               !is_outdated && (has_check_passed || !check.is_caller_suspect);
     if (has_stall_lasted && is_conclusive) {
       CIRRUS_PROBE("a link check explains a stall");
       deferral_start_time_ = context_.runtime.get_time() + kLateProbeDeferral;
-      verdict_reached_.notify_all();
+      count_late_probes([](const LateProbe& /*probe*/) { return true; });
       tasks_.spawn(review_verdict(std::move(links)));
       co_return check;
     }
@@ -90,20 +95,39 @@ Task<> StallMonitor::probe_node(NodeInfo node, ProgressReply& progress) {
 }
 
 void StallMonitor::record_round_trip(const NodeInfo& node, Duration round_trip) {
-  if (round_trip < get_probe_interval()) {
-    return timeout_.record_round_trip(round_trip, context_.registry.get_clock());
+  const Instant now = context_.runtime.get_time();
+  const bool is_late = round_trip >= get_probe_interval();
+  if (is_late) {
+    context_.runtime.log(Severity::info, "probe_delayed",
+                         "{} answered after {} ms; the failure timeout is {} ms",
+                         node.address.to_string(), round_trip / 1ms, get_timeout() / 1ms);
+    deferred_probes_.push_back(last_late_probes_[node.id] = {node.id, round_trip, now});
+  } else {
+    timeout_.record_round_trip(round_trip, context_.registry.get_clock());
   }
-  context_.runtime.log(Severity::info, "probe_delayed",
-                       "{} answered after {} ms; the failure timeout is {} ms",
-                       node.address.to_string(), round_trip / 1ms, get_timeout() / 1ms);
-  tasks_.spawn(record_late_round_trip(round_trip));
+  count_late_probes([&](const LateProbe& probe) {
+    return now < deferral_start_time_ || now - probe.reply_time >= kLateProbeDeferral ||
+           (!is_late && probe.node == node.id);
+  });
 }
 
-Task<> StallMonitor::record_late_round_trip(Duration round_trip) {
-  if (context_.runtime.get_time() >= deferral_start_time_) {
-    co_await verdict_reached_.wait(kLateProbeDeferral);
+void StallMonitor::count_late_probes(absl::FunctionRef<bool(const LateProbe&)> is_due) {
+  for (const LateProbe& probe : deferred_probes_) {
+    if (is_due(probe)) timeout_.record_round_trip(probe.round_trip, context_.registry.get_clock());
   }
-  timeout_.record_round_trip(round_trip, context_.registry.get_clock());
+  std::erase_if(deferred_probes_, is_due);
+}
+
+// A node that resumes just before the end of a check answers some pings in time and others not,
+// which looks like a cut link. The next check tells the two apart.
+bool StallMonitor::has_pause_ended(const LinkCheck& check, Instant start_time,
+                                   Duration ping_timeout) const {
+  const auto has_resumed = [&](const auto& link) {
+    const auto probe = last_late_probes_.find(link.second.id);
+    return probe != last_late_probes_.end() && probe->second.reply_time > start_time &&
+           probe->second.round_trip >= ping_timeout / 2;
+  };
+  return check.silent_nodes.empty() && std::ranges::all_of(check.broken_links, has_resumed);
 }
 
 // Without this backoff, a stall that a request causes would end every generation that retries it.

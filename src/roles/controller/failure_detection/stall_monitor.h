@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
+#include <vector>
 
 #include "protocol/link_messages.h"
 #include "roles/controller/controller_context.h"
@@ -24,9 +27,16 @@ class StallMonitor {
  private:
   using ProgressByNode = std::map<NodeId, ProgressReply>;
 
+  struct LateProbe {
+    NodeId node = 0;
+    Duration round_trip{};
+    Instant reply_time;
+  };
+
   Task<> probe_node(NodeInfo node, ProgressReply& progress);
   void record_round_trip(const NodeInfo& node, Duration round_trip);
-  Task<> record_late_round_trip(Duration round_trip);
+  void count_late_probes(absl::FunctionRef<bool(const LateProbe&)> is_due);
+  bool has_pause_ended(const LinkCheck& check, Instant start_time, Duration ping_timeout) const;
   Task<> review_verdict(NeededLinks links);
 
   Duration get_probe_interval() const;
@@ -37,9 +47,10 @@ class StallMonitor {
   // Late probes count at once just after an election or a verdict, so that a timeout that is too
   // short for the whole network causes no series of recoveries.
   Instant deferral_start_time_;
+  std::vector<LateProbe> deferred_probes_;
+  std::map<NodeId, LateProbe> last_late_probes_;  // Of the nodes that are probed now.
   uint64_t false_alarm_count_ = 0;
   Condition stall_seen_;
-  Condition verdict_reached_;
   TaskGroup tasks_;
 };
 
