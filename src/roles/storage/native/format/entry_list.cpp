@@ -60,12 +60,13 @@ char* write_varint(char* output, uint64_t value) {
 
 }  // namespace
 
-void EntryListBuilder::add_entry(EntryKind kind, BytesView key, BytesView value) {
+void EntryListBuilder::add_entry(EntryKind kind, BytesView key, BytesView value,
+                                 size_t common_size) {
   const bool is_restart = entry_count_ % kRestartInterval == 0;
   if (is_restart && entry_count_ > 0) {
     Writer(restart_offsets_).write_fixed(static_cast<uint32_t>(entry_bytes_));
   }
-  const size_t shared_size = is_restart ? 0 : count_common_bytes(last_key_.get_view(), key);
+  const size_t shared_size = is_restart ? 0 : common_size;
   const BytesView suffix = key.substr(shared_size);
   std::array<char, 3 * protozero::max_varint_length> header;
   char* end = write_varint(header.data(), shared_size);

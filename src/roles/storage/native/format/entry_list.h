@@ -21,7 +21,14 @@ class EntryListBuilder {
   explicit EntryListBuilder(Bytes& output) : output_(output) {}
 
   // Requires: the keys increase strictly.
-  void add_entry(EntryKind kind, BytesView key, BytesView value = {});
+  void add_entry(EntryKind kind, BytesView key, BytesView value = {}) {
+    add_entry(kind, key, value, count_common_bytes(get_last_key(), key));
+  }
+  // `common_size` is that of the prefix that `key` shares with get_last_key().
+  void add_entry(EntryKind kind, BytesView key, BytesView value, size_t common_size);
+
+  // It may belong to an earlier list.
+  BytesView get_last_key() const { return last_key_.get_view(); }
 
   size_t get_byte_count() const { return entry_bytes_ + restart_offsets_.size(); }
 

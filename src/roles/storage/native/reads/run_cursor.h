@@ -8,7 +8,7 @@ namespace cirrus::native_engine {
 
 struct ScanOptions {
   // Whether the scan reaches `left` before `right`.
-  bool is_before(BytesView left, BytesView right) const {
+  [[gnu::always_inline]] bool is_before(BytesView left, BytesView right) const {
     return is_reverse ? is_less(right, left) : is_less(left, right);
   }
   BytesView get_start() const { return is_reverse ? range.end : range.begin; }

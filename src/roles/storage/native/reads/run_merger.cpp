@@ -24,7 +24,8 @@ RunMerger::RunMerger(RunSpan runs, ScanOptions options, bool is_oldest, SearchPr
 }
 
 // In reverse, a cleared range begins just below its key, and so after all rows with that key.
-bool RunMerger::is_before(const RunCursor* left, const RunCursor* right) const {
+[[gnu::always_inline]] inline bool RunMerger::is_before(const RunCursor* left,
+                                                        const RunCursor* right) const {
   const std::strong_ordering order = compare_keys(left->get_key(), right->get_key());
   if (order != 0) return (order < 0) != options_.is_reverse;
   if (options_.is_reverse && left->get_stream() != right->get_stream()) {

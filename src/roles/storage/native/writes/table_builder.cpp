@@ -27,7 +27,7 @@ void TableBuilder::begin_section(BytesView begin_key) {
 
 Status TableBuilder::add_row(EntryKind kind, BytesView key, BytesView value) {
   SectionRecord& section = get_section();
-  const BytesView last_key = last_key_.get_view();
+  const BytesView last_key = rows_.get_last_key();
   const size_t common_size = count_common_bytes(last_key, key);
   CIRRUS_ASSERT(
       section.row_count == 0 || is_less(last_key.substr(common_size), key.substr(common_size)),
@@ -39,9 +39,8 @@ Status TableBuilder::add_row(EntryKind kind, BytesView key, BytesView value) {
     index_.add_separator(key.substr(0, common_size + 1));
     CIRRUS_RETURN_IF_ERROR(write_buffer(kWriteBytes));
   }
-  rows_.add_entry(kind, key, value);
+  rows_.add_entry(kind, key, value, common_size);
   index_.add_row_key(key, common_size);
-  last_key_.replace_suffix(common_size, key.substr(common_size));
   ++section.row_count;
   section.row_bytes += key.size() + value.size();
   return {};
@@ -73,7 +72,7 @@ Status TableBuilder::finish_section() {
   if (section.row_count > 0) {
     finish_row_block();
     directory_.end_key =
-        std::max(directory_.end_key, concatenate(last_key_.get_view(), BytesView("\0", 1)));
+        std::max(directory_.end_key, concatenate(rows_.get_last_key(), BytesView("\0", 1)));
   }
   const size_t offset = buffer_.size();
   section.key_list_bytes = index_.get_key_list_bytes();

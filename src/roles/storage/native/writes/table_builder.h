@@ -51,7 +51,6 @@ class TableBuilder {
   SectionIndexBuilder index_;
   Bytes buffer_;
   EntryListBuilder rows_{buffer_};
-  KeyBuffer last_key_;
   BlockEncoder encoder_;
   uint64_t written_bytes_ = 0;
   uint64_t weight_ = 0;
