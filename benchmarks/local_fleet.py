@@ -18,6 +18,7 @@ REPOSITORY = Path(__file__).resolve().parents[1]
 COUNTERS = {
     "log": ["records", "syncs", "batches_sent", "empty_batches_sent", "batch_requests"],
     "read_version_proxy": ["batches", "first_read_hits", "first_read_misses"],
+    "commit_proxy": ["batches"],
     "storage": ["reads"],
 }
 
@@ -37,6 +38,8 @@ def sample_counters(arguments: argparse.Namespace, cluster_file: Path) -> dict[s
             totals[f"{kind} cores"] += run_nanoseconds
             totals["server cores"] += run_nanoseconds
             totals[f"{kind} wake-ups"] += run_count
+            if kind != "storage":
+                totals[f"node {node['zone']} cores"] += run_nanoseconds
         for metrics in node.get("metrics", []):
             for name in COUNTERS.get(metrics["role"], []):
                 totals[f"{metrics['role']} {name}"] += int(metrics.get(f"{name}_total", 0))
@@ -46,16 +49,23 @@ def sample_counters(arguments: argparse.Namespace, cluster_file: Path) -> dict[s
     }
 
 
-def measure_load(arguments: argparse.Namespace, cluster_file: Path) -> dict[str, Any]:
+def load_dataset(arguments: argparse.Namespace, cluster_file: Path) -> str:
+    """Returns the `bench` command that selects the loaded data."""
     dataset = (
         f"bench -C {cluster_file} --quiet --seed {time.time_ns() % 1_000_000} "
         f"--workload {arguments.workload} --tenants {arguments.tenants} --keys {arguments.keys}"
     )
     run_program(arguments, f"{dataset} --load-only")
+    return dataset
+
+
+def measure_load(
+    arguments: argparse.Namespace, cluster_file: Path, dataset: str, rate: float
+) -> dict[str, Any]:
     start_time = time.time() + arguments.start_delay
     load = (
         f"{dataset} --skip-load --json --no-audit --no-server-cpu --start-at {start_time} "
-        f"--library {arguments.build / 'lib/libfdb_c.so'} --rate {arguments.rate} "
+        f"--library {arguments.build / 'lib/libfdb_c.so'} --rate {rate} "
         f"--processes {arguments.processes} --clients {32 * arguments.processes} "
         f"--warmup {arguments.warmup} --duration {arguments.duration}"
     )
@@ -71,11 +81,16 @@ def measure_load(arguments: argparse.Namespace, cluster_file: Path) -> dict[str,
         raise SystemExit(f"cirruskv bench exited with status {bench.returncode}: {output[-500:]}")
     report = json.loads(output)
     seconds = after.pop("seconds") - before["seconds"]
+    rates = {
+        name: round((after[name] - before.get(name, 0)) / seconds, 2) for name in sorted(after)
+    }
+    node_cores = {name.split()[1]: rates.pop(name) for name in list(rates) if name[:5] == "node "}
     return {
         "commits_per_second": report["commits_per_second"],
         "latency_ms": report["latency_ms"],
         "client cores": round(report["client_cpu_seconds"] / arguments.duration, 2),
-        **{name: round((after[name] - before[name]) / seconds, 2) for name in sorted(after)},
+        **rates,
+        "busy nodes": {zone: cores for zone, cores in node_cores.items() if cores >= 0.1},
     }
 
 
@@ -93,7 +108,7 @@ def main() -> None:
     parser.add_argument("--tenants", type=int, default=4000)
     parser.add_argument("--keys", type=int, default=2_000_000)
     parser.add_argument("--processes", type=int, default=200)
-    parser.add_argument("--rate", type=float, default=25_000)
+    parser.add_argument("--rate", type=float, nargs="+", default=[25_000], help="one run for each")
     parser.add_argument("--start-delay", type=float, default=20, help="for the clients' start")
     parser.add_argument("--warmup", type=float, default=15, help="seconds; more than 2")
     parser.add_argument("--duration", type=float, default=20)
@@ -107,7 +122,11 @@ def main() -> None:
                 f"--stateless-nodes {arguments.stateless_nodes} {arguments.start_options} "
                 "-- --memory 256MiB",
             )
-            print(json.dumps(measure_load(arguments, Path(directory) / "cirruskv.cluster")))
+            cluster_file = Path(directory) / "cirruskv.cluster"
+            dataset = load_dataset(arguments, cluster_file)
+            for rate in arguments.rate:
+                report = measure_load(arguments, cluster_file, dataset, rate)
+                print(json.dumps(report), flush=True)
         finally:
             run_program(arguments, f"local stop --directory {directory}")
 
