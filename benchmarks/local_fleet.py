@@ -21,6 +21,11 @@ COUNTERS = {
     "commit_proxy": ["batches"],
     "storage": ["reads"],
 }
+STAGES = {
+    "read_version_proxy": ["queue", "confirmation"],
+    "commit_proxy": ["queue", "resolution", "logging"],
+    "log": ["sync"],
+}
 
 
 def run_program(arguments: argparse.Namespace, command: str) -> str:
@@ -43,6 +48,10 @@ def sample_counters(arguments: argparse.Namespace, cluster_file: Path) -> dict[s
         for metrics in node.get("metrics", []):
             for name in COUNTERS.get(metrics["role"], []):
                 totals[f"{metrics['role']} {name}"] += int(metrics.get(f"{name}_total", 0))
+            for stage in STAGES.get(metrics["role"], []):
+                name = f"stage {metrics['role']} {stage}"
+                totals[f"{name} sum"] += int(metrics[f"{stage}_seconds_sum"] * 1e6)
+                totals[f"{name} count"] += int(metrics[f"{stage}_seconds_count"])
     return {
         name: total / 1e9 if name.endswith(("cores", "seconds")) else total
         for name, total in totals.items()
@@ -85,10 +94,21 @@ def measure_load(
         name: round((after[name] - before.get(name, 0)) / seconds, 2) for name in sorted(after)
     }
     node_cores = {name.split()[1]: rates.pop(name) for name in list(rates) if name[:5] == "node "}
+    stage_times = {
+        f"{role} {stage}": round(
+            rates.pop(f"stage {role} {stage} sum")
+            / rates.pop(f"stage {role} {stage} count")
+            / 1000,
+            2,
+        )
+        for role, stages in STAGES.items()
+        for stage in stages
+    }
     return {
         "commits_per_second": report["commits_per_second"],
         "latency_ms": report["latency_ms"],
         "client cores": round(report["client_cpu_seconds"] / arguments.duration, 2),
+        "mean stage ms": stage_times,
         **rates,
         "busy nodes": {zone: cores for zone, cores in node_cores.items() if cores >= 0.1},
     }
