@@ -14,13 +14,21 @@ namespace {
 
 // A sync takes 1/4 to 4/4 of this, plus the start latency: 1.4 ms on average.
 constexpr Duration kMaxSyncLatency = 2100us;
-constexpr Duration kWarmupDuration = 500ms;
+constexpr Duration kFaultWarmupDuration = 500ms;
 
 struct Arguments {
   uint64_t seed = 1;
   uint32_t proxy_count = 10;
   uint32_t group_count = 5;
+  uint32_t read_version_proxy_count = 3;
+  uint32_t resolver_count = 1;
+  bool has_automatic_counts = false;
+  bool has_packet_costs = false;
+  bool should_trace = false;
   size_t storage_node_count = 15;
+  uint32_t client_count = 50;
+  uint64_t key_count = 20'000;
+  double warmup_seconds = 0.5;
   double transactions_per_second = 5000;
   double duration_seconds = 10;
   double stall_fraction = 0.1;
@@ -92,24 +100,29 @@ ProcessList find_stalled_processes(SimulatedCluster& cluster, std::string_view r
 }
 
 int run_benchmark(const Arguments& arguments) {
-  const FleetLayout layout{.storage_machine_count = arguments.storage_node_count,
-                           .nodes_per_storage_machine = 1,
-                           .configuration = {.commit_proxy_count = arguments.proxy_count,
-                                             .read_version_proxy_count = 3,
-                                             .resolver_count = 1,
-                                             .log_group_count = arguments.group_count},
-                           .load = {.key_count = 20'000,
-                                    .client_count = 50,
-                                    .transactions_per_second = arguments.transactions_per_second,
-                                    .concurrent_arrivals = 1s}};
+  const FleetLayout layout{
+      .storage_machine_count = arguments.storage_node_count,
+      .nodes_per_storage_machine = 1,
+      .configuration = {.commit_proxy_count = arguments.proxy_count,
+                        .read_version_proxy_count = arguments.read_version_proxy_count,
+                        .resolver_count = arguments.resolver_count,
+                        .log_group_count = arguments.group_count},
+      .load = {.key_count = arguments.key_count,
+               .client_count = arguments.client_count,
+               .transactions_per_second = arguments.transactions_per_second,
+               .concurrent_arrivals = 1s}};
   ClusterOptions options = make_fleet_options(layout);
   options.world.disk.max_sync_latency = kMaxSyncLatency;
+  if (arguments.has_automatic_counts) options.configuration = {};
+  if (arguments.has_packet_costs) add_real_packet_costs(options);
   StallInjector injector(arguments);
-  LoadRun run({.seed = arguments.seed}, std::move(options), layout.load);
+  RunRequest request{.seed = arguments.seed};
+  if (arguments.should_trace) request.printed_severity = Severity::info;
+  LoadRun run(request, std::move(options), layout.load);
   SimulatedCluster& cluster = run.get_cluster();
   World& world = cluster.get_world();
   run.start_clients();
-  run.run_until(kWarmupDuration);
+  run.run_until(from_seconds(arguments.warmup_seconds));
 
   // The stage times exclude the delayed proxy.
   ProcessList measured_nodes = cluster.get_nodes();
@@ -125,7 +138,7 @@ int run_benchmark(const Arguments& arguments) {
     injector.schedule_stall(*process);
   }
   const auto generation_id = cluster.inspect().view->state.generations.back().id;
-  world.run_for(kWarmupDuration);
+  world.run_for(kFaultWarmupDuration);
 
   MetricSums earlier_sums = cluster.run(sum_metrics(cluster.get_transport(), measured_nodes));
   const traffic::LoadStatistics earlier_statistics = run.get_statistics();
@@ -153,7 +166,16 @@ int run_benchmark(const Arguments& arguments) {
   const auto get_quantile_milliseconds = [](const auto& histogram, double quantile) {
     return 1000 * to_seconds(histogram.compute_quantile(quantile));
   };
+  const auto count_roles = [&](RoleKind kind) {
+    return static_cast<double>(cluster.find_roles(kind).size());
+  };
   const std::vector<std::pair<std::string_view, double>> figures = {
+      {"logs", count_roles(RoleKind::log)},
+      {"commit_proxies", count_roles(RoleKind::commit_proxy)},
+      {"read_version_proxies", count_roles(RoleKind::read_version_proxy)},
+      {"resolvers", count_roles(RoleKind::resolver)},
+      {"stream_batches_per_second", get_increase("log.batches_sent_total") / elapsed_seconds},
+      {"stream_requests_per_second", get_increase("log.batch_requests_total") / elapsed_seconds},
       {"queue_ms", get_mean_milliseconds("commit_proxy.queue")},
       {"resolution_ms", get_mean_milliseconds("commit_proxy.resolution")},
       {"logging_ms", get_mean_milliseconds("commit_proxy.logging")},
@@ -186,6 +208,18 @@ int main(int argument_count, char** argument_values) {
   application.add_option("--seed", arguments.seed);
   application.add_option("--proxies", arguments.proxy_count)->check(CLI::Range(1, 32));
   application.add_option("--groups", arguments.group_count)->check(CLI::Range(1, 16));
+  application.add_option("--read-version-proxies", arguments.read_version_proxy_count)
+      ->check(CLI::Range(1, 64));
+  application.add_option("--resolvers", arguments.resolver_count)->check(CLI::Range(1, 32));
+  application.add_flag("--automatic-counts", arguments.has_automatic_counts,
+                       "The role counts only set the number of machines");
+  application.add_flag("--packet-costs", arguments.has_packet_costs,
+                       "Limit the packets of each machine as on the real fleet");
+  application.add_flag("--trace", arguments.should_trace, "Print the events as they occur");
+  application.add_option("--clients", arguments.client_count)->check(CLI::Range(1, 4000));
+  application.add_option("--keys", arguments.key_count)->check(CLI::Range(20'000, 10'000'000));
+  application.add_option("--warmup-seconds", arguments.warmup_seconds)
+      ->check(CLI::Range(0.1, 600.0));
   application.add_option("--storage-nodes", arguments.storage_node_count)
       ->check(CLI::Range(3, 1000));
   application.add_option("--rate", arguments.transactions_per_second, "Transactions/s")

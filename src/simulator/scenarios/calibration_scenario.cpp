@@ -5,22 +5,13 @@ namespace {
 
 constexpr double kTolerance = 0.25;
 
-// One of the real machines handles 64,000 packets/s, and a write takes 1.25 with its share of ACKs.
-constexpr Duration kRealPacketCost = 19500ns;
-// The median of three machines sent 442 MB/s in bulk.
-constexpr Duration kRealCostPerKibibyte = 2300ns;
-// Fitted to the saturated runs with 160 client processes.
-constexpr size_t kRealPacketsInFlight = 2;
-
 using Measurements = std::initializer_list<std::pair<std::string_view, double>>;
 
 // Cores are process CPU, on all threads.
 RunResult compare_with_real_fleet(const RunRequest& request, const FleetLayout& layout,
                                   Measurements real_measurements) {
   ClusterOptions options = make_fleet_options(layout);
-  options.world.network.packet_cost = kRealPacketCost;
-  options.world.network.interface_cost_per_kibibyte = kRealCostPerKibibyte;
-  options.world.network.max_packets_in_flight = kRealPacketsInFlight;
+  add_real_packet_costs(options);
   LoadRun run(request, std::move(options), layout.load);
   run.start_clients();
   run.run_until(1s);

@@ -9,6 +9,13 @@ constexpr size_t kSpareLogCount = 3;
 // For the coordinators, controller, sequencer, distributor, rate limiter and spares.
 constexpr size_t kExtraStatelessNodeCount = 11;
 
+// One of the real machines handles 64,000 packets/s, and a write takes 1.25 with its share of ACKs.
+constexpr Duration kRealPacketCost = 19500ns;
+// The median of three machines sent 442 MB/s in bulk.
+constexpr Duration kRealCostPerKibibyte = 2300ns;
+// Fitted to the saturated runs with 160 client processes.
+constexpr size_t kRealPacketsInFlight = 2;
+
 }  // namespace
 
 FleetLayout make_measured_layout() {
@@ -39,6 +46,12 @@ ClusterOptions make_fleet_options(const FleetLayout& layout) {
   // The default waits for a reboot, which would put a repair past the end of the run.
   options.roles.distributor->failure_timeout = 5s;
   return options;
+}
+
+void add_real_packet_costs(ClusterOptions& options) {
+  options.world.network.packet_cost = kRealPacketCost;
+  options.world.network.interface_cost_per_kibibyte = kRealCostPerKibibyte;
+  options.world.network.max_packets_in_flight = kRealPacketsInFlight;
 }
 
 }  // namespace cirrus::simulator

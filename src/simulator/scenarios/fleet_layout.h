@@ -18,4 +18,7 @@ FleetLayout make_measured_layout();
 // Provides a node for every role of `layout`, spare nodes, and round trips of 2 to 4 ms.
 ClusterOptions make_fleet_options(const FleetLayout& layout);
 
+// Limits each machine to the packets and bytes of a machine of the real fleet.
+void add_real_packet_costs(ClusterOptions& options);
+
 }  // namespace cirrus::simulator
