@@ -298,7 +298,7 @@ class Node {
     report.epoch = coordinator_->get_membership_number() / kMembershipsPerEpoch;
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
     for (RoleHealth& role : report.roles)
-      role.packet_count = context_.transport.count_packets(role.service);
+      role.packet_count += context_.transport.count_packets(role.service);
     if (const auto& tls = options_.transport.tls) {
       const rpc::Credential credential = tls->get_credential();
       report.credential_id = credential.serial_id;

@@ -56,7 +56,8 @@ class Controller final : public ControllerRole {
         context_{context, options_, registry_, store_, nodes_changed_},
         service_(context.transport, kControllerService),
         tasks_(context.runtime.get_scheduler()) {
-    if (context.views.get() != nullptr) registry_.adopt_proxy_counts(*context.views.get());
+    if (context.views.get() != nullptr)
+      registry_.get_role_demand().adopt_counts(*context.views.get());
     sessions_.add_handlers(service_);
     history_guard_.add_handlers(service_);
     service_.add_handler(this, &Controller::handle_list_nodes);

@@ -74,13 +74,18 @@ struct ControllerOptions {
   // Roles leave a node that has been much slower than its peers for this long; see SpeedComparison.
   Duration slow_machine_period = 25s;
   Duration needless_move_backoff = 1800s;
-  // The client packets that one proxy's machine should receive. A proxy count halves once half of
-  // the proxies would have sufficed for `proxy_retention`.
+  // A role count halves once half of the instances would have sufficed for `demand_retention`.
+  Duration demand_sample_period = 1s;
+  Duration demand_retention = 600s;
+  // The client packets that one proxy's machine should receive.
   double proxy_packets_per_second = 4000;
-  Duration proxy_sample_period = 1s;
-  Duration proxy_retention = 600s;
-  // Likewise, the CPU time that a node with a commit proxy or the sequencer should use.
+  // The stream batches that one log's machine should send. It must exceed
+  // LogOptions::max_batches_per_second, which a log can reach with any number of subscribers.
+  double log_packets_per_second = 12'000;
+  // The CPU time that a node with a commit proxy, the sequencer, a resolver or a log should use.
   double commit_node_core_count = 0.7;
+  // A further read version proxy needs no recovery, so it is added only near saturation.
+  double read_version_node_core_count = 0.9;
   Duration coordinator_replacement_timeout = 10s;
   Duration coordinator_removal_timeout = 30s;  // If no replacement exists.
   uint32_t max_listed_shard_count = 1000;

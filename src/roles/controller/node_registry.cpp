@@ -23,8 +23,7 @@ const RoleHealth* NodeRecord::find_role(rpc::ServiceId service) const {
 
 void NodeRegistry::advance_clock(Duration elapsed) {
   clock_ += std::min(elapsed, 2 * options_.tick_interval);
-  for (auto& [kind, demand] : proxy_demands_) demand.advance_clock(clock_);
-  commit_cpu_demand_.advance_clock(clock_);
+  role_demand_.advance_clock(clock_);
 }
 
 void NodeRegistry::learn_moves(std::span<const NodeMove> moves) {
@@ -123,8 +122,7 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   const Duration interval =
       std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
   update_storage_stall(record, report, interval);
-  count_proxy_packets(record, report);
-  count_commit_cpu_time(record, report);
+  role_demand_.record_work(record.report, report);
   const bool was_link_slow = record.report.is_link_slow;
   record.report = std::move(report);
   if (record.report.is_link_slow) record_slow_link(record, was_link_slow);
@@ -260,46 +258,6 @@ void NodeRegistry::update_cpu_usage(NodeRecord& record) const {
   record.is_busy = to_seconds(used_time) >= options_.busy_core_count * to_seconds(period);
   record.cpu_sample_time = clock_;
   record.sampled_cpu_time = record.report.cpu_time;
-}
-
-void NodeRegistry::count_proxy_packets(const NodeRecord& record, const NodeReport& report) {
-  for (const RoleHealth& role : report.roles) {
-    const auto demand = proxy_demands_.find(role.kind);
-    const RoleHealth* previous = record.find_role(role.service);
-    if (demand == proxy_demands_.end() || previous == nullptr) continue;
-    const uint64_t packet_count =
-        role.packet_count - std::min(previous->packet_count, role.packet_count);
-    demand->second.add_work(static_cast<double>(packet_count) / options_.proxy_packets_per_second);
-  }
-}
-
-// The threads of a storage engine would hide the event loop's share of the CPU time.
-void NodeRegistry::count_commit_cpu_time(const NodeRecord& record, const NodeReport& report) {
-  const bool is_commit_node = std::ranges::any_of(record.report.roles, [](const RoleHealth& role) {
-    return role.kind == RoleKind::commit_proxy || role.kind == RoleKind::sequencer;
-  });
-  if (!is_commit_node || report.is_polling || report.storage.has_value()) return;
-  const Duration cpu_time = report.cpu_time - record.report.cpu_time;
-  const Duration background_time = report.background_cpu_time - record.report.background_cpu_time;
-  // Busy worker threads mean a burst of TLS handshakes, and a new proxy would cause another one.
-  if (cpu_time <= 0s || background_time > cpu_time / 4) return;
-  commit_cpu_demand_.add_work(to_seconds(cpu_time) / options_.commit_node_core_count);
-}
-
-void NodeRegistry::adopt_proxy_counts(const ClusterView& view) {
-  set_commit_proxy_count(view.transaction_roles.commit_proxies.size());
-  if (is_sequencer_apart(view.transaction_roles)) {
-    commit_cpu_demand_.set_node_count(view.transaction_roles.commit_proxies.size() + 1);
-  }
-  const ClusterConfiguration& configuration = view.state.configuration;
-  if (configuration.read_version_proxy_count == 0) {
-    proxy_demands_.at(RoleKind::read_version_proxy)
-        .set_node_count(view.read_version_proxies.size());
-  }
-  if (configuration.commit_proxy_count == 0) {
-    proxy_demands_.at(RoleKind::commit_proxy)
-        .set_node_count(view.transaction_roles.commit_proxies.size());
-  }
 }
 
 void NodeRegistry::record_fault(NodeId node) {

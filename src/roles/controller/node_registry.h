@@ -12,7 +12,7 @@
 #include "roles/controller/failure_detection/progress_monitor.h"
 #include "roles/controller/failure_detection/recurring_stalls.h"
 #include "roles/controller/failure_detection/speed_comparison.h"
-#include "roles/controller/placement/proxy_demand.h"
+#include "roles/controller/placement/role_demand.h"
 
 namespace cirrus::controller {
 
@@ -129,14 +129,8 @@ class NodeRegistry {
   void compare_speeds(const std::set<NodeId>& critical_nodes);
   const SpeedComparison& get_speeds() const { return speeds_; }
 
-  // The nodes that the CPU time of the commit proxies and the sequencer needs.
-  uint32_t get_commit_node_demand() const { return commit_cpu_demand_.get_node_count(); }
-  const ProxyDemand& get_proxy_demand(RoleKind kind) const { return proxy_demands_.at(kind); }
-  // Starts from the proxy counts that the previous controller chose.
-  void adopt_proxy_counts(const ClusterView& view);
-  // Of the current or the last generation.
-  void set_commit_proxy_count(uint32_t count) { commit_proxy_count_ = count; }
-  uint32_t get_commit_proxy_count() const { return commit_proxy_count_; }
+  RoleDemand& get_role_demand() { return role_demand_; }
+  const RoleDemand& get_role_demand() const { return role_demand_; }
 
   void record_commit_progress() { last_commit_time_ = clock_; }
 
@@ -189,8 +183,6 @@ class NodeRegistry {
   void update_engine_speed(NodeRecord& record, Duration interval);
   void update_disk_space(NodeRecord& record) const;
   void update_cpu_usage(NodeRecord& record) const;
-  void count_commit_cpu_time(const NodeRecord& record, const NodeReport& report);
-  void count_proxy_packets(const NodeRecord& record, const NodeReport& report);
 
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
@@ -199,11 +191,7 @@ class NodeRegistry {
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;
-  // Further commit proxies cost a recovery, so a burst must not add any.
-  std::map<RoleKind, ProxyDemand> proxy_demands_{{RoleKind::read_version_proxy, {options_, 2}},
-                                                 {RoleKind::commit_proxy, {options_, 8}}};
-  ProxyDemand commit_cpu_demand_{options_, 2};
-  uint32_t commit_proxy_count_ = 0;
+  RoleDemand role_demand_{options_};
   SpeedComparison speeds_{options_};
   ProgressMonitor progress_{options_};
   bool is_controller_cut_off_ = false;

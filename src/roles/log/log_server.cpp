@@ -281,6 +281,7 @@ RoleHealth LogServer::get_health() const {
     health.reclaimable_bytes = store_->get_disk_byte_count() + store_->get_spare_byte_count();
   }
   if (!store_->is_closed()) {
+    health.packet_count = subscriptions_.get_batch_count();
     health.is_awaiting_space = store_->is_awaiting_space();
     health.is_space_low =
         health.is_awaiting_space ||

@@ -21,9 +21,12 @@ void randomize_options(Random& random, ControllerOptions& options) {
   options.coordinator_replacement_timeout = random.draw_duration(2s, 10s);
   if (random.draw_boolean()) {
     options.proxy_packets_per_second = 100;
-    if (random.draw_boolean()) options.commit_node_core_count = 0.005;
-    options.proxy_sample_period = random.draw_duration(300ms, 1s);
-    options.proxy_retention = random.draw_duration(5s, 60s);
+    options.log_packets_per_second = 100;
+    if (random.draw_boolean()) {
+      options.commit_node_core_count = options.read_version_node_core_count = 0.005;
+    }
+    options.demand_sample_period = random.draw_duration(300ms, 1s);
+    options.demand_retention = random.draw_duration(5s, 60s);
   }
   options.max_listed_shard_count = random.draw_boolean() ? 1000 : 2;
   if (random.draw_boolean()) {

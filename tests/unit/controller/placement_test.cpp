@@ -171,8 +171,8 @@ TEST_F(PlacementTest, AvoidsTheCommonEndOfTwoCutLinks) {
   EXPECT_EQ(get_log_nodes(), (std::set<NodeId>{2, 3, 4}));
 }
 
-TEST_F(PlacementTest, SmallClusterHasOneOfEachRole) {
-  add_nodes(15);
+TEST_F(PlacementTest, IdleClusterOfAnySizeHasOneOfEachRole) {
+  add_nodes(1000);
   const RoleCounts counts = Placement(registry, view.state.configuration, 0).get_role_counts();
   EXPECT_EQ(
       counts.commit_proxies + counts.read_version_proxies + counts.resolvers + counts.log_groups,
@@ -183,14 +183,14 @@ TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
   add_nodes(900, kStorage);
   add_nodes(50, kLog);
   add_nodes(60, kStateless);
+  view.state.configuration = {.commit_proxy_count = 9, .resolver_count = 3, .log_group_count = 15};
   start_generation();
   const std::vector<PlacedRole> roles =
       list_roles(view.get_generation().log_groups, view.transaction_roles);
   std::set<NodeId> nodes;
   for (const PlacedRole& role : roles) nodes.insert(role.instance.node.id);
   EXPECT_GT(view.get_generation().log_groups.size(), 10);
-  EXPECT_EQ(view.transaction_roles.resolvers.at(0).node, view.transaction_roles.sequencer.node);
-  EXPECT_EQ(nodes.size(), roles.size() - 1);
+  EXPECT_EQ(nodes.size(), roles.size());
   disconnect_node(1);
   EXPECT_FALSE(is_recovery_proposed_within(5s));
 }

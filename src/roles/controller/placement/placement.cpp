@@ -1,24 +1,12 @@
 #include "roles/controller/placement/placement.h"
 
 #include <algorithm>
-#include <set>
 #include <tuple>
 
 #include "cluster/status/clock_comparison.h"
 
 namespace cirrus::controller {
 namespace {
-
-// Each further instance of a role splits its batches, so a cluster has one until it is large or
-// busy.
-constexpr uint32_t kStorageNodesPerCommitProxy = 100;
-constexpr uint32_t kStorageNodesPerReadVersionProxy = 50;
-constexpr uint32_t kStorageNodesPerResolver = 400;
-constexpr uint32_t kStorageNodesPerLogGroup = 60;
-
-// The sequencer has half the packets of a commit proxy with this many, and more with each further
-// one.
-constexpr uint32_t kMaxCommitProxiesBesideSequencer = 2;
 
 // Relative demands on a node's event loop.
 constexpr uint32_t kStorageLoad = 8;
@@ -47,14 +35,6 @@ uint32_t get_role_load(RoleKind kind) {
 
 bool accepts_role(const NodeReport& report, RoleKind kind) {
   return kind == RoleKind::log ? report.capabilities.log : report.capabilities.stateless;
-}
-
-uint32_t choose_count(uint32_t configured_count, uint32_t storage_node_count,
-                      uint32_t storage_nodes_per_instance, uint32_t max_count) {
-  if (configured_count != 0) return configured_count;
-  const uint32_t needed_count =
-      (storage_node_count + storage_nodes_per_instance - 1) / storage_nodes_per_instance;
-  return std::max(1U, std::min(needed_count, max_count));
 }
 
 bool is_proxy(const RoleHealth& role) {
@@ -142,54 +122,21 @@ std::vector<NodeId> Placement::list_wrong_clock_nodes() const {
 }
 
 RoleCounts Placement::get_role_counts() const {
-  uint32_t storage_count = 0;
-  uint32_t log_count = 0;
-  uint32_t stateless_count = 0;
-  std::set<std::string_view> stateless_hosts;
-  for (const auto& [id, candidate] : candidates_) {
-    if (candidate.is_drained) continue;
-    const NodeCapabilities& capabilities = candidate.record->report.capabilities;
-    storage_count += capabilities.storage ? 1 : 0;
-    log_count += capabilities.log ? 1 : 0;
-    stateless_count += capabilities.stateless ? 1 : 0;
-    if (capabilities.stateless) stateless_hosts.insert(candidate.record->report.node.address.host);
-  }
-  RoleCounts counts{
-      .commit_proxies = choose_count(configuration_.commit_proxy_count, storage_count,
-                                     kStorageNodesPerCommitProxy, stateless_count / 2),
-      .read_version_proxies = choose_count(configuration_.read_version_proxy_count, storage_count,
-                                           kStorageNodesPerReadVersionProxy, stateless_count / 3),
-      .resolvers = choose_count(configuration_.resolver_count, storage_count,
-                                kStorageNodesPerResolver, stateless_count / 6),
-      .log_groups =
-          choose_count(configuration_.log_group_count, storage_count, kStorageNodesPerLogGroup,
-                       log_count / configuration_.replica_count)};
-  add_proxies_for_load(stateless_hosts.size(), stateless_count, counts);
-  return counts;
-}
-
-// Packets limit a machine, so only a proxy on a further machine helps. CPU time limits each node.
-void Placement::add_proxies_for_load(uint32_t machine_count, uint32_t node_count,
-                                     RoleCounts& counts) const {
-  const auto raise_count = [this](RoleKind kind, uint32_t max_count, uint32_t& count) {
-    count = std::max(count, std::min(registry_.get_proxy_demand(kind).get_node_count(), max_count));
+  const auto measure_pool = [this](bool NodeCapabilities::* capability) {
+    uint32_t node_count = 0;
+    HashSet<std::string_view> hosts;
+    for (const auto& [id, candidate] : candidates_) {
+      const NodeReport& report = candidate.record->report;
+      if (candidate.is_drained || !(report.capabilities.*capability)) continue;
+      ++node_count;
+      hosts.insert(report.node.address.host);
+    }
+    return NodePool{node_count, static_cast<uint32_t>(hosts.size())};
   };
-  const uint32_t busy_node_count = registry_.get_commit_node_demand();
-  if (configuration_.commit_proxy_count == 0) {
-    // If the loss of a machine removed a proxy, its return would cost a second recovery.
-    const uint32_t kept_count = std::min(registry_.get_commit_proxy_count(), machine_count / 2);
-    raise_count(RoleKind::commit_proxy, std::max(machine_count / 3, kept_count),
-                counts.commit_proxies);
-    counts.commit_proxies =
-        std::max(counts.commit_proxies, std::min(busy_node_count - 1, node_count / 2));
-  }
-  counts.has_sequencer_node = counts.commit_proxies > kMaxCommitProxiesBesideSequencer ||
-                              counts.commit_proxies < busy_node_count;
-  const uint32_t used_count = counts.commit_proxies + (counts.has_sequencer_node ? 1 : 0);
-  if (configuration_.read_version_proxy_count == 0 && machine_count > used_count) {
-    raise_count(RoleKind::read_version_proxy, machine_count - used_count,
-                counts.read_version_proxies);
-  }
+  return registry_.get_role_demand().compute_counts(
+      configuration_, {.stateless = measure_pool(&NodeCapabilities::stateless),
+                       .log = measure_pool(&NodeCapabilities::log),
+                       .storage = measure_pool(&NodeCapabilities::storage)});
 }
 
 Result<GenerationRoles> Placement::place_generation(Random& random) {
@@ -208,7 +155,9 @@ Result<GenerationRoles> Placement::place_generation(Random& random) {
                                         ? *find_best_candidate(RoleKind::sequencer, {})
                                         : candidates_.at(stateless.commit_proxies.front().node.id);
   stateless.sequencer = assign_role(RoleKind::sequencer, sequencer_node, random);
-  stateless.resolvers.push_back(assign_role(RoleKind::resolver, sequencer_node, random));
+  if (!counts.has_resolver_nodes) {
+    stateless.resolvers.push_back(assign_role(RoleKind::resolver, sequencer_node, random));
+  }
   CIRRUS_RETURN_IF_ERROR(
       place_stateless_roles(RoleKind::resolver, counts.resolvers, random, stateless.resolvers));
   return roles;

@@ -11,14 +11,6 @@
 
 namespace cirrus::controller {
 
-struct RoleCounts {
-  uint32_t commit_proxies = 1;
-  uint32_t read_version_proxies = 1;
-  uint32_t resolvers = 1;
-  uint32_t log_groups = 1;
-  bool has_sequencer_node = false;  // If not, the sequencer shares the first commit proxy's.
-};
-
 // The roles whose loss ends a generation.
 struct GenerationRoles {
   std::vector<LogGroup> log_groups;
@@ -59,8 +51,7 @@ class Placement {
   Placement(const NodeRegistry& registry, const ClusterConfiguration& configuration,
             NodeId controller);
 
-  // The configured counts, with each automatic one derived from the size and the load of the
-  // cluster.
+  // The configured counts, with each automatic one derived from the load.
   RoleCounts get_role_counts() const;
 
   // Both fail with unavailable and a message that names the missing nodes.
@@ -103,7 +94,6 @@ class Placement {
     uint32_t* zone_proxy_count = nullptr;
   };
 
-  void add_proxies_for_load(uint32_t machine_count, uint32_t node_count, RoleCounts& counts) const;
   static PlacementCost compute_cost(RoleKind kind, const Candidate& candidate);
   const Candidate* find_best_candidate(RoleKind kind, NodeSpan group) const;
   std::string describe_retired_nodes(RoleKind kind) const;

@@ -57,14 +57,15 @@ bool differs_from_configuration(const ClusterView& view) {
          is_different(configuration.log_group_count, view.get_generation().log_groups.size());
 }
 
-// A count that is a little too high is not worth a recovery: it may follow the loss of one node.
+// A proxy count that is a little too high is not worth a recovery: it may follow the loss of one
+// node. A second resolver or log group adds hops to each commit.
 bool differs_from_needed_counts(const ClusterView& view, const RoleCounts& counts) {
   const auto is_different = [](size_t needed_count, size_t count) {
     return count < needed_count || count > needed_count + 1 + needed_count / 4;
   };
   return is_different(counts.commit_proxies, view.transaction_roles.commit_proxies.size()) ||
-         is_different(counts.resolvers, view.transaction_roles.resolvers.size()) ||
-         is_different(counts.log_groups, view.get_generation().log_groups.size());
+         counts.resolvers != view.transaction_roles.resolvers.size() ||
+         counts.log_groups != view.get_generation().log_groups.size();
 }
 
 // The sequencer leaves the nodes of the proxies while they lack CPU time, and returns afterwards.
@@ -94,7 +95,7 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
   std::set<NodeId> critical_nodes = list_generation_nodes(view);
   for (const RoleInstance& proxy : view.read_version_proxies) critical_nodes.insert(proxy.node.id);
   registry_.compare_speeds(critical_nodes);
-  registry_.set_commit_proxy_count(view.transaction_roles.commit_proxies.size());
+  registry_.get_role_demand().record_generation(view);
 
   Placement placement = make_placement(view);
   update_instances(RoleKind::read_version_proxy, placement.get_role_counts().read_version_proxies,
@@ -248,7 +249,7 @@ std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& vi
   const bool is_resized =
       differs_from_needed_counts(view, counts) ||
       should_move_sequencer(view.transaction_roles, proposed_roles->transaction_roles, counts,
-                            registry_.get_commit_node_demand());
+                            registry_.get_role_demand().get_commit_node_count());
   const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
                              proposed.get_cost().penalty <= current.get_cost().penalty;
   // The placement of this generation has already used an earlier snapshot.

@@ -1,4 +1,4 @@
-#include "roles/controller/placement/proxy_demand.h"
+#include "roles/controller/placement/node_demand.h"
 
 #include <algorithm>
 #include <cmath>
@@ -11,13 +11,13 @@ constexpr double kHeadroomFactor = 1.25;
 
 }  // namespace
 
-void ProxyDemand::advance_clock(Duration now) {
-  if (now - sample_time_ < options_.proxy_sample_period) return;
+void NodeDemand::advance_clock(Duration now) {
+  if (now - sample_time_ < options_.demand_sample_period) return;
   const double seconds = to_seconds(now - std::exchange(sample_time_, now));
   record_sample(std::exchange(work_seconds_, 0) / seconds);
 }
 
-void ProxyDemand::record_sample(double load) {
+void NodeDemand::record_sample(double load) {
   load > node_count_ ? excess_loads_.push_back(load) : excess_loads_.clear();
   if (excess_loads_.size() == growth_sample_count_) {
     const double sustained_load = std::ranges::min(std::exchange(excess_loads_, {}));
@@ -26,16 +26,9 @@ void ProxyDemand::record_sample(double load) {
 
   const uint32_t reduced_count = (node_count_ + 1) / 2;
   if (kHeadroomFactor * load > reduced_count) last_needed_time_ = sample_time_;
-  if (sample_time_ - last_needed_time_ < options_.proxy_retention) return;
+  if (sample_time_ - last_needed_time_ < options_.demand_retention) return;
   node_count_ = reduced_count;
   last_needed_time_ = sample_time_;
-}
-
-bool is_sequencer_apart(const TransactionRoles& roles) {
-  return !roles.commit_proxies.empty() &&
-         std::ranges::none_of(roles.commit_proxies, [&](const RoleInstance& proxy) {
-           return proxy.node.id == roles.sequencer.node.id;
-         });
 }
 
 }  // namespace cirrus::controller

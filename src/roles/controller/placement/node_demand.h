@@ -1,6 +1,8 @@
 #pragma once
 
-#include "protocol/cluster_state.h"
+#include <algorithm>
+#include <vector>
+
 #include "roles/controller/controller.h"
 
 namespace cirrus::controller {
@@ -8,9 +10,9 @@ namespace cirrus::controller {
 // The number of nodes that a load needs, such as the packets of one kind of proxy. It rises when
 // several consecutive samples exceed it, and falls only after it has long been more than twice too
 // high.
-class ProxyDemand {
+class NodeDemand {
  public:
-  ProxyDemand(const ControllerOptions& options, uint32_t growth_sample_count)
+  NodeDemand(const ControllerOptions& options, uint32_t growth_sample_count)
       : options_(options), growth_sample_count_(growth_sample_count) {}
 
   // Adds work that would occupy one node for `seconds`.
@@ -18,7 +20,7 @@ class ProxyDemand {
   void advance_clock(Duration now);
 
   uint32_t get_node_count() const { return node_count_; }
-  void set_node_count(uint32_t node_count) { node_count_ = node_count; }
+  void set_node_count(uint32_t node_count) { node_count_ = std::max(node_count, 1U); }
 
  private:
   // `load` is in nodes.
@@ -32,8 +34,5 @@ class ProxyDemand {
   std::vector<double> excess_loads_;  // Of the latest samples, if above node_count_.
   Duration last_needed_time_{};
 };
-
-// Whether there are commit proxies, and none is on the node of the sequencer.
-bool is_sequencer_apart(const TransactionRoles& roles);
 
 }  // namespace cirrus::controller
