@@ -26,6 +26,8 @@ constexpr int kCycleLatencyCount = 2 * (1 + kPauseFactor);
 // The base credit grows by `base_credit_bytes` for this much commit latency, so that distant logs
 // do not lower a tenant's rate.
 constexpr Duration kBaseCreditLatency = 15ms;
+// Beside light neighbors, a tenant may have as much work in flight as storage applies in this time.
+constexpr Duration kMaxSharedDrainTime = 10ms;
 
 size_t scale_bytes(size_t byte_count, Duration numerator, Duration denominator) {
   return static_cast<size_t>(static_cast<double>(byte_count) * numerator / denominator);
@@ -45,10 +47,13 @@ size_t TenantCredits::compute_credit(TenantId tenant, const Account& account, In
                                         kBaseCreditLatency + commit_latency_, kBaseCreditLatency);
   // At a constant rate, a recent sum equals the work of this duration.
   const Duration recent_duration = kDecayPeriod + (now - period_start_);
+  const auto drain_time =
+      std::chrono::duration_cast<Duration>(kMaxSharedDrainTime * (1 - compute_restraint(account)));
   const size_t rate_bytes =
       now < get_sharing_end(tenant)
-          ? scale_bytes(get_other_small_bytes(account), kCycleLatencyCount * commit_latency_,
-                        recent_duration)
+          ? std::max(scale_bytes(get_other_small_bytes(account),
+                                 kCycleLatencyCount * commit_latency_, recent_duration),
+                     scale_bytes(account.recent_applied_bytes, drain_time, recent_duration))
           : scale_bytes(account.recent_applied_bytes,
                         commit_latency_ + options_.max_storage_lag / 2, recent_duration);
   return std::min(std::max(base_bytes, rate_bytes), options_.max_credit_bytes);
@@ -119,7 +124,8 @@ Duration TenantCredits::record_application(const Charge& charge, Instant commit_
   const Duration max_pause =
       std::max(kSharingDuration,
                from_seconds(static_cast<double>(charge.work_bytes) / kPauseBytesPerSecond));
-  return std::min(kPauseFactor * (now - charge.admission_time), max_pause);
+  const auto pause = kPauseFactor * compute_restraint(account) * (now - charge.admission_time);
+  return std::min(std::chrono::duration_cast<Duration>(pause), max_pause);
 }
 
 void TenantCredits::refund_charge(const Charge& charge) {
@@ -142,6 +148,17 @@ void TenantCredits::decay_recent_work(Instant now) {
     if (!is_idle) recent_small_bytes_ += account.recent_small_bytes;
     return is_idle;
   });
+}
+
+// The credit bounds the delay that small commits cause, so their tenant yields only in proportion
+// to the work of its neighbors. That holds neither for bulk commits nor on slow storage.
+double TenantCredits::compute_restraint(const Account& account) const {
+  if (account.recent_small_bytes <= account.recent_arrived_bytes / 2 ||
+      account.last_lag > options_.max_storage_lag / 4) {
+    return 1;
+  }
+  return std::min(1.0, static_cast<double>(get_other_small_bytes(account)) /
+                           static_cast<double>(options_.base_credit_bytes));
 }
 
 bool TenantCredits::has_majority(const Account& account) const {

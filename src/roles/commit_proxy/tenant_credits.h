@@ -23,6 +23,7 @@ struct Charge {
 //   | Situation                     | Rate                          | Horizon                    |
 //   |-------------------------------|-------------------------------|----------------------------|
 //   | Beside others' small commits  | The work of those commits     | One cycle of a charge      |
+//   | Beside only a few of them     | The tenant's own applied work | Up to 10 ms                |
 //   | Alone                         | The tenant's own applied work | A commit, half the max lag |
 //
 // Beyond `max_storage_lag` only the base remains, and it shrinks as the lag grows. The credit
@@ -75,6 +76,8 @@ class TenantCredits {
 
   void decay_recent_work(Instant now);
   size_t compute_credit(TenantId tenant, const Account& account, Instant now) const;
+  // From 0, if the tenant need not yield to its neighbors, to 1.
+  double compute_restraint(const Account& account) const;
   bool has_majority(const Account& account) const;
   size_t get_other_small_bytes(const Account& account) const;
 

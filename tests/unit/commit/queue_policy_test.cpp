@@ -28,11 +28,11 @@ class QueuePolicyTest : public testing::Test {
     policy_.add_commit(std::make_unique<QueuedCommit>(CommitRequest{tenant}, work_bytes, now_));
   }
 
-  // Admits commits of kBulkBytes until the credit is used up.
+  // Admits commits of `commit_bytes_` until the credit is used up.
   std::vector<Charge> exhaust_credit(TenantId tenant) {
     std::vector<Charge> charges;
     while (policy_.get_credits().has_credit(tenant, now_)) {
-      add_commit(tenant, kBulkBytes);
+      add_commit(tenant, commit_bytes_);
       for (const auto& [index, charge] : policy_.select_batch(0, now_).charges) {
         policy_.get_credits().record_commit(charge, now_);
         charges.push_back(charge);
@@ -61,6 +61,7 @@ class QueuePolicyTest : public testing::Test {
 
   QueuePolicy<std::unique_ptr<QueuedCommit>> policy_{CommitProxyOptions()};
   Instant now_;
+  size_t commit_bytes_ = kBulkBytes;
   Duration last_pause_{};
 };
 
@@ -123,6 +124,28 @@ TEST_F(QueuePolicyTest, OneSmallCommitLimitsABulkWriterForATenthOfASecond) {
   EXPECT_EQ(last_pause_, 15ms);
   EXPECT_GE(run_cycles(11, 5ms), kMaxBytes);
   EXPECT_EQ(last_pause_, 0s);
+}
+
+TEST_F(QueuePolicyTest, WriterOfSmallCommitsYieldsInProportionToItsNeighbors) {
+  commit_bytes_ = 1000;
+  // Each cycle takes 5 ms, so a neighbor with one commit has 200 a second.
+  const auto run_shared_cycles = [&](size_t neighbor_commit_count, Duration lag) {
+    size_t work_bytes = 0;
+    for (int cycle = 0; cycle < 100; ++cycle) {
+      for (size_t index = 0; index < neighbor_commit_count; ++index) add_commit(kLightTenant, 100);
+      for (const auto& [index, charge] : policy_.select_batch(0, now_).charges) {
+        policy_.refund_charge(charge, now_);
+      }
+      work_bytes = run_cycle(lag);
+    }
+    return work_bytes;
+  };
+  EXPECT_GT(run_shared_cycles(1, 5ms), 8 * kBaseBytes);
+  EXPECT_LT(last_pause_, 1ms);
+  EXPECT_LE(run_shared_cycles(100, 5ms), kBaseBytes + kBaseBytes / 4);
+  EXPECT_EQ(last_pause_, 15ms);
+  // Slow storage gets no more than the base.
+  EXPECT_LE(run_shared_cycles(1, 30ms), kBaseBytes + kBaseBytes / 4);
 }
 
 TEST_F(QueuePolicyTest, BulkWritersDoNotRaiseEachOthersCredit) {
