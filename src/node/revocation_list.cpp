@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/call_set.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::node {
 namespace {
@@ -74,7 +75,7 @@ Task<> RevocationList::follow_views() {
 
 Task<> RevocationList::run_exchanges() {
   while (true) {
-    co_await sleep_for(kExchangeInterval);
+    co_await sleep_until_tick(context_.runtime, kExchangeInterval);
     // One further peer serves a node that reaches no coordinator.
     std::set<Address> peers;
     std::vector<Address> connected_peers = context_.transport.list_connected_peers();

@@ -4,17 +4,20 @@
 #include "rpc/tls/handshake_records.h"
 #include "rpc/wire_compatibility.h"
 #include "runtime/combinators.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::rpc {
 namespace {
 
 constexpr int kChecksPerSilenceTimeout = 5;
 
-// Returns `delay`, changed by at most an eighth so that it ends at a multiple of a quarter of it.
-// The timers of all connections then share four wake-ups in each `delay`.
-Duration align_delay(Instant now, Duration delay) {
-  const Duration step = std::max(delay / 4, Duration(1));
-  return delay + step / 2 - (now.time_since_epoch() + delay + step / 2) % step;
+// Returns `delay`, changed by at most a sixth so that it ends at a multiple of a third of it. The
+// timers of all connections then share three wake-ups in each `delay`, which by default are ticks
+// of a node's other periodic work.
+Duration align_delay(const Runtime& runtime, Duration delay) {
+  const Duration step = std::max(delay / 3, Duration(1));
+  const Duration remainder = step - get_time_until_tick(runtime, step);
+  return delay + step / 2 - (remainder + delay + step / 2) % step;
 }
 
 }  // namespace
@@ -133,9 +136,9 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
   };
   for (int silent_check_count = 0; silent_check_count < kChecksPerSilenceTimeout;) {
     if (is_idle()) co_await monitoring_needed_.wait();
-    // A light client would otherwise wake up once more for nearly every request.
+    // A light client or a quiet node would otherwise wake up once more for nearly every request.
     const Duration interval = options_.silence_timeout / kChecksPerSilenceTimeout;
-    co_await sleep_for(is_node_ ? interval : align_delay(runtime_.get_time(), interval));
+    co_await sleep_for(align_delay(runtime_, interval));
     const bool is_queued =
         peer.has_handshake_input && !peer.is_handshake_computing && peer.encrypted == nullptr;
     has_peer_progressed_ |=

@@ -8,6 +8,7 @@
 #include "base/keep_largest.h"
 #include "base/probe.h"
 #include "cluster/quotas/latency_buckets.h"
+#include "runtime/ticks.h"
 
 namespace cirrus {
 
@@ -22,6 +23,12 @@ constexpr size_t kReportedTenantCount = 16;
 // A tenant whose commits are all shed must be reported too.
 double compute_weight(const TenantUsage& usage) {
   return std::max(usage.bytes_per_second, usage.served_work_per_second);
+}
+
+// Storage nodes are many and mostly quiet, so their reports share the wake-ups of other work.
+Duration compute_report_delay(const Runtime& runtime, OperationKind kind) {
+  if (kind == OperationKind::commit) return kReportInterval;
+  return kReportInterval / 2 + get_time_until_tick(runtime, kReportInterval / 2);
 }
 
 }  // namespace
@@ -96,7 +103,7 @@ Task<> TenantMeter::report_usage() {
       co_await has_traffic_.wait();
       start_time = context_.runtime.get_time();
     }
-    co_await sleep_for(kReportInterval);
+    co_await sleep_for(compute_report_delay(context_.runtime, kind_));
     const Instant now = context_.runtime.get_time();
     if (kind_ == OperationKind::commit) report_writes();
     const ReportUsageRequest request = take_report(now - std::exchange(start_time, now));
