@@ -190,6 +190,7 @@ class Controller final : public ControllerRole {
       const bool has_stalled = !fault.is_cause_certain && !has_last_generation_committed_;
       stalled_generation_count_ = has_stalled ? stalled_generation_count_ + 1 : 0;
       for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
+      registry_.get_role_demand().adopt_excess_load();
       supervisor_.reset();
       publisher_.end_generation();
     }

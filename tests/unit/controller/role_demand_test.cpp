@@ -52,6 +52,15 @@ TEST_F(RoleDemandTest, CountsFollowASustainedLoadUpToTheMachineCount) {
   EXPECT_EQ(run_load(100'000, 50'000, 10s), Counts(4, 2));
 }
 
+TEST_F(RoleDemandTest, RecoveryAdoptsALoadThatIsNotYetSustained) {
+  add_stateless_nodes(6);
+  EXPECT_EQ(run_load(0, 50'000, 1500ms), Counts(1, 1));
+  registry.get_role_demand().adopt_excess_load();
+  EXPECT_EQ(run_load(0, 50'000, 2s), Counts(1, 1));
+  registry.get_role_demand().adopt_excess_load();
+  EXPECT_EQ(run_load(0, 0, 1s), Counts(1, 2));
+}
+
 TEST_F(RoleDemandTest, CountsFallOnlyAfterTheRetention) {
   add_stateless_nodes(6);
   for (int cycle = 0; cycle < 4; ++cycle) {

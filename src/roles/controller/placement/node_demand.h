@@ -18,6 +18,8 @@ class NodeDemand {
   // Adds work that would occupy one node for `seconds`.
   void add_work(double seconds) { work_seconds_ += seconds; }
   void advance_clock(Duration now);
+  // Rises now if the last two or more samples have exceeded the count.
+  void adopt_excess_load();
 
   uint32_t get_node_count() const { return node_count_; }
   void set_node_count(uint32_t node_count) { node_count_ = std::max(node_count, 1U); }

@@ -83,6 +83,11 @@ void RoleDemand::record_generation(const ClusterView& view) {
   replica_count_ = view.state.configuration.replica_count;
 }
 
+void RoleDemand::adopt_excess_load() {
+  for (NodeDemand* demand : {&commit_packets_, &log_traffic_, &log_cpu_})
+    demand->adopt_excess_load();
+}
+
 void RoleDemand::adopt_counts(const ClusterView& view) {
   record_generation(view);
   if (is_sequencer_apart(view.transaction_roles))

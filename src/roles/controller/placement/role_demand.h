@@ -44,6 +44,9 @@ class RoleDemand {
 
   // Call it for each generation.
   void record_generation(const ClusterView& view);
+  // Call it when a generation ends. More instances then cost no further recovery, and an overload
+  // may be what has ended it, before the load could count as sustained.
+  void adopt_excess_load();
   // Starts from the counts that the previous controller chose.
   void adopt_counts(const ClusterView& view);
 
