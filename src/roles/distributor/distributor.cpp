@@ -1,5 +1,7 @@
 #include "roles/distributor/distributor.h"
 
+#include "base/probe.h"
+#include "protocol/traffic_messages.h"
 #include "roles/distributor/backup_service.h"
 #include "roles/distributor/disaster_recovery/salvager.h"
 #include "roles/distributor/feed_trimmer.h"
@@ -22,6 +24,29 @@ constexpr Duration kPlanningIntervalPerShard = 10us;
 
 constexpr Duration kListNodesTimeout = 2s;
 
+// Starts the next round of a periodic task early.
+class RoundRequest {
+ public:
+  void set_pending() {
+    is_pending_ = true;
+    requested_.notify_all();
+  }
+  bool take_pending() { return std::exchange(is_pending_, false); }
+
+  // Returns after `interval`, or once a request is pending and kMinPause has passed.
+  Task<> wait_for_round(Runtime& runtime, Duration interval) {
+    const Instant earliest_time = runtime.get_time() + std::min(kMinPause, interval);
+    if (!is_pending_) co_await requested_.wait(interval);
+    if (runtime.get_time() < earliest_time) co_await sleep_for(earliest_time - runtime.get_time());
+  }
+
+ private:
+  static constexpr Duration kMinPause = 200ms;
+
+  bool is_pending_ = false;
+  Condition requested_;
+};
+
 class Distributor final : public Role {
  public:
   Distributor(RoleContext context, const DistributorOptions& options, rpc::ServiceId service)
@@ -30,7 +55,7 @@ class Distributor final : public Role {
         service_id_(service),
         editor_(context),
         census_(options_),
-        shard_planner_(options_),
+        shard_planner_(options_, loads_),
         mover_(context, editor_, census_),
         salvager_(context, editor_, census_, options.salvage_timeout),
         tenant_manager_(context, editor_, options.measurement_interval),
@@ -39,6 +64,7 @@ class Distributor final : public Role {
         feed_trimmer_(context, editor_),
         service_(context.transport, service),
         tasks_(context.runtime.get_scheduler()) {
+    service_.add_handler(this, &Distributor::handle_traffic_surge);
     salvager_.add_handlers(service_);
     tenant_manager_.add_handlers(service_);
     size_monitor_.add_handlers(service_);
@@ -62,13 +88,10 @@ class Distributor final : public Role {
 
   const History& get_history() const { return context_.views.get()->state.history; }
 
-  Duration scale_interval(Duration minimum, Duration per_shard) const {
-    return std::max<Duration>(minimum, per_shard * get_metadata().get_shards().size());
-  }
-
   Task<> plan_periodically() {
     co_await editor_.synchronize();
     while (true) {
+      planning_request_.take_pending();
       const rpc::Endpoint controller{context_.views.get()->controller, kControllerService};
       const Result<ListNodesReply> reply =
           co_await context_.transport.call(controller, ListNodesRequest{})
@@ -81,7 +104,10 @@ class Distributor final : public Role {
         Task<> step = is_salvage_pending ? salvager_.run_step(reply->nodes) : commit_plans();
         co_await std::move(step);
       }
-      co_await sleep_for(scale_interval(options_.planning_interval, kPlanningIntervalPerShard));
+      const Duration interval =
+          std::max<Duration>(options_.planning_interval,
+                             kPlanningIntervalPerShard * get_metadata().get_shards().size());
+      co_await planning_request_.wait_for_round(context_.runtime, interval);
     }
   }
 
@@ -103,6 +129,7 @@ class Distributor final : public Role {
     co_await commit_plan([this](const Metadata& metadata) {
       return shard_planner_.plan(metadata, census_, mover_.list_held_ranges(metadata));
     });
+    if (shard_planner_.take_busy_split()) measurement_request_.set_pending();
     mover_.supervise_moves();
   }
 
@@ -135,15 +162,28 @@ class Distributor final : public Role {
     }
   }
 
+  void handle_traffic_surge(const TrafficSurgeMessage& message) {
+    CIRRUS_PROBE("a storage node reports a surge of traffic");
+    for (const Bytes& key : message.keys) loads_.mark_outdated(key);
+    measurement_request_.set_pending();
+  }
+
+  // A requested round leads to a plan at once, so a hot range takes one short cycle for each split.
   Task<> measure_periodically() {
     co_await editor_.synchronize();
-    while (true) {
-      std::vector<KeyRange> ranges = split_by_shard(get_metadata(), {"", Bytes(kAbsoluteKeyEnd)});
-      std::vector<ShardLoad> loads = co_await measure_ranges(context_, std::move(ranges));
-      size_monitor_.record_shard_loads(loads);
-      shard_planner_.set_loads(std::move(loads));
-      co_await sleep_for(
-          scale_interval(options_.measurement_interval, kMeasurementIntervalPerShard));
+    const Duration interval = options_.measurement_interval;
+    for (Duration pause = interval;;) {
+      const bool is_requested = measurement_request_.take_pending();
+      const ShardLoadTable::Selection selection =
+          loads_.select_shards(get_metadata(), pause / kMeasurementIntervalPerShard + 1);
+      std::vector<ShardLoad> loads = co_await measure_ranges(context_, selection.ranges);
+      loads_.replace_loads(selection.ranges, std::move(loads),
+                           std::min(to_seconds(pause) / to_seconds(interval), 1.0));
+      if (selection.completes_pass) size_monitor_.record_shard_loads(loads_.get_loads());
+      if (is_requested) planning_request_.set_pending();
+      const Instant end_time = context_.runtime.get_time();
+      co_await measurement_request_.wait_for_round(context_.runtime, interval);
+      pause = context_.runtime.get_time() - end_time;
     }
   }
 
@@ -152,6 +192,9 @@ class Distributor final : public Role {
   rpc::ServiceId service_id_;
   MetadataEditor editor_;
   NodeCensus census_;
+  ShardLoadTable loads_;
+  RoundRequest measurement_request_;
+  RoundRequest planning_request_;
   ShardPlanner shard_planner_;
   ShardMover mover_;
   Salvager salvager_;

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "roles/distributor/evacuation_choice.h"
+#include "roles/distributor/shard_planner.h"
 #include "roles/distributor/team_planner.h"
 
 namespace cirrus::distributor {
@@ -30,6 +31,7 @@ struct TeamLoad {
   size_t move_count = 0;  // Without the held moves, which copy nothing.
   size_t held_move_count = 0;
   double moving_bytes = 0;
+  double busy_moving_bytes = 0;  // The part of `moving_bytes` in shards with noticeable traffic.
   double usable_bytes = std::numeric_limits<double>::infinity();
   // What the team can receive and still stay well clear of its margin.
   double spare_bytes = std::numeric_limits<double>::infinity();
@@ -208,6 +210,8 @@ class MovePlanner {
     for (TeamLoad* team : {&source, &destination}) {
       ++team->move_count;
       team->moving_bytes += shard.stored_bytes;
+      if (shard.load.traffic >= kTinyShardFraction * layout_.shard_limit.traffic)
+        team->busy_moving_bytes += shard.stored_bytes;
     }
   }
 
@@ -299,12 +303,14 @@ class MovePlanner {
     // For sizes, further shards are copied while one waits to become durable.
     const double max_moving_bytes =
         layout_.shard_limit.weight * (quantity == &Load::traffic ? 0.5 : 2.5);
+    const auto moving_bytes =
+        quantity == &Load::traffic ? &TeamLoad::busy_moving_bytes : &TeamLoad::moving_bytes;
     for (TeamLoad* source : sources) {
       if (quantity == &Load::weight && source->is_rebuilding) continue;
       while (source->load.*quantity > layout_.team_mean.*quantity && can_send(*source)) {
         TeamLoad* destination = find_lightest_destination(*source, quantity, 0);
         if (destination == nullptr ||
-            std::max(source->moving_bytes, destination->moving_bytes) >= max_moving_bytes) {
+            std::max(source->*moving_bytes, destination->*moving_bytes) >= max_moving_bytes) {
           break;
         }
         if (source->load.*quantity - destination->load.*quantity <= tolerance) break;
@@ -314,6 +320,12 @@ class MovePlanner {
         start_move(*shard, *destination);
       }
     }
+  }
+
+  // The move of the whole shard would nearly reverse `gap`, and delay the split by its duration.
+  bool should_split_first(const PlacedShard& shard, double gap) const {
+    return shard.load.traffic > std::max(0.75 * gap, layout_.shard_limit.traffic) &&
+           choose_boundary(shard.range, shard.measurement->traffic_split_key).has_value();
   }
 
   // Returns the shard that narrows the gap most; for traffic, most for each byte. A move for one
@@ -332,6 +344,7 @@ class MovePlanner {
     for (const PlacedShard* shard : source.idle_shards) {
       if (!is_for_traffic && shard->load.traffic > traffic_headroom) continue;
       if (is_for_traffic && shard->stored_bytes > budget_.get_available_bytes(source.id)) continue;
+      if (is_for_traffic && should_split_first(*shard, gap)) continue;
       const double gain = std::min(shard->load.*quantity, gap - shard->load.*quantity);
       const double score = is_for_traffic ? gain / (1 + shard->load.weight) : gain;
       if (gain <= min_gain || score <= best_score) continue;

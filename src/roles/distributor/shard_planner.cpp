@@ -12,10 +12,6 @@ namespace {
 // that a split leaves, so that the two do not alternate.
 constexpr double kMergeFraction = 0.3;
 
-// Traffic estimates fall by at most this factor for each measurement. A team that has just
-// received a shard has not yet sampled its traffic.
-constexpr double kTrafficDecay = 0.7;
-
 constexpr size_t kMaxBoundaryChangesPerDelta = 1000;
 
 std::optional<Bytes> find_split_key(const PlacedShard& shard, const ShardLayout& layout,
@@ -34,15 +30,19 @@ std::optional<Bytes> find_split_key(const PlacedShard& shard, const ShardLayout&
   return std::nullopt;
 }
 
-void plan_splits(const ShardLayout& layout, bool has_several_teams, Changes& changes) {
+// Returns whether one of the shards exceeds the limit of traffic.
+bool plan_splits(const ShardLayout& layout, bool has_several_teams, Changes& changes) {
+  bool has_busy_shard = false;
   for (const PlacedShard& shard : layout.shards) {
-    if (changes.size() >= kMaxBoundaryChangesPerDelta) return;
+    if (changes.size() >= kMaxBoundaryChangesPerDelta) break;
     if (!shard.is_measured_and_idle()) continue;
     if (std::optional<Bytes> key = find_split_key(shard, layout, has_several_teams)) {
       CIRRUS_PROBE("a shard splits");
       changes.emplace_back(AssignShard{{*std::move(key), shard.range.end}, shard.placement});
+      has_busy_shard |= shard.load.traffic > layout.shard_limit.traffic;
     }
   }
+  return has_busy_shard;
 }
 
 void plan_merges(const ShardLayout& layout, Changes& changes) {
@@ -69,29 +69,14 @@ void plan_merges(const ShardLayout& layout, Changes& changes) {
 
 }  // namespace
 
-void ShardPlanner::set_loads(std::vector<ShardLoad> loads) {
-  std::map<KeyRange, ShardLoad> new_loads;
-  for (ShardLoad& load : loads) {
-    if (const auto old = loads_.find(load.range); old != loads_.end()) {
-      load.reads_per_second =
-          std::max(load.reads_per_second, kTrafficDecay * old->second.reads_per_second);
-      load.writes_per_second =
-          std::max(load.writes_per_second, kTrafficDecay * old->second.writes_per_second);
-    }
-    KeyRange range = load.range;
-    new_loads.emplace_hint(new_loads.end(), std::move(range), std::move(load));
-  }
-  loads_ = std::move(new_loads);
-}
-
 Changes ShardPlanner::plan(const Metadata& metadata, const NodeCensus& census,
                            const std::set<KeyRange>& held_ranges) {
   if (metadata.get_teams().empty()) return {};
-  const ShardLayout layout(metadata, loads_, options_);
+  const ShardLayout layout(metadata, loads_.get_loads(), options_);
   // Moves go first: under growing data some shard needs a split in every round.
   Changes changes = plan_moves(metadata, census, layout, held_ranges, options_, budget_);
   if (!changes.empty()) return changes;
-  plan_splits(layout, metadata.get_teams().size() > 1, changes);
+  has_split_busy_shard_ |= plan_splits(layout, metadata.get_teams().size() > 1, changes);
   plan_merges(layout, changes);
   return changes;
 }

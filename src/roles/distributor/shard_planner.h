@@ -7,25 +7,29 @@
 #include "roles/distributor/metadata_editor.h"
 #include "roles/distributor/move_budget.h"
 #include "roles/distributor/node_census.h"
+#include "roles/distributor/shard_load_table.h"
 
 namespace cirrus::distributor {
 
 // Decides which shards split, merge and move, from their measured sizes and traffic.
 class ShardPlanner {
  public:
-  explicit ShardPlanner(const DistributorOptions& options) : options_(options) {}
-
-  // Replaces the measurements. A shard without one is neither split, merged nor balanced.
-  void set_loads(std::vector<ShardLoad> loads);
+  // A shard without a measurement in `loads` is neither split, merged nor balanced.
+  ShardPlanner(const DistributorOptions& options, const ShardLoadTable& loads)
+      : options_(options), loads_(loads) {}
 
   // Returns the result of plan_moves(); if that is empty, splits and merges.
   Changes plan(const Metadata& metadata, const NodeCensus& census,
                const std::set<KeyRange>& held_ranges = {});
 
+  // Returns whether a plan since the previous call has split a shard with too much traffic.
+  bool take_busy_split() { return std::exchange(has_split_busy_shard_, false); }
+
  private:
   const DistributorOptions& options_;
-  std::map<KeyRange, ShardLoad> loads_;
+  const ShardLoadTable& loads_;
   MoveBudget budget_;
+  bool has_split_busy_shard_ = false;
 };
 
 // Returns a valid shard boundary near `key`, strictly inside `range`, or nothing. It prefers a

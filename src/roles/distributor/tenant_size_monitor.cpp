@@ -40,9 +40,9 @@ void TenantSizeMonitor::add_handlers(rpc::Service& service) {
 }
 
 // A tenant that has more than half of a shard has the key that halves it.
-void TenantSizeMonitor::record_shard_loads(const std::vector<ShardLoad>& loads) {
+void TenantSizeMonitor::record_shard_loads(const std::map<KeyRange, ShardLoad>& loads) {
   HashMap<TenantId, uint64_t> byte_counts;
-  for (const ShardLoad& load : loads) {
+  for (const auto& [range, load] : loads) {
     const Bytes& key = load.size_split_key.empty() ? load.range.begin : load.size_split_key;
     const TenantId tenant = get_tenant_of_key(key);
     if (!is_outcome_bucket(tenant)) byte_counts[tenant] += load.stored_bytes;

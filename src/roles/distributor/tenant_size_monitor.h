@@ -16,7 +16,7 @@ class TenantSizeMonitor {
   void add_handlers(rpc::Service& service);
 
   // Derives from the shards' sizes which tenants are likely to be the largest.
-  void record_shard_loads(const std::vector<ShardLoad>& loads);
+  void record_shard_loads(const std::map<KeyRange, ShardLoad>& loads);
 
  private:
   const Metadata& get_metadata() const { return context_.metadata.get_metadata(); }

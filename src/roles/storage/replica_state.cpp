@@ -1,8 +1,18 @@
 #include "roles/storage/replica_state.h"
 
 #include "base/probe.h"
+#include "protocol/traffic_messages.h"
 
 namespace cirrus::storage {
+namespace {
+
+void report_surge(const RoleContext& context, std::vector<Bytes> keys) {
+  const ClusterView* view = context.views.get().get();
+  if (view == nullptr || !view->distributor.has_value()) return;
+  context.transport.send(view->distributor->get_endpoint(), TrafficSurgeMessage{std::move(keys)});
+}
+
+}  // namespace
 
 ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions& storage_options,
                            const StoredReplica& stored)
@@ -15,7 +25,7 @@ ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions
       tenants(stored.tenants),
       rows(stored.marker.version, context.runtime.get_random().draw_bits()),
       traffic(options.traffic_sample_interval, context.runtime.get_random().draw_bits(),
-              context.runtime.get_time()) {}
+              context.runtime.get_time(), std::bind_front(report_surge, context)) {}
 
 Status ReplicaState::check_readable(BytesView begin, BytesView end, Version version) const {
   if (version < get_oldest_readable_version()) {

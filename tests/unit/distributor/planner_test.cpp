@@ -86,7 +86,7 @@ class PlannerTest : public testing::Test {
       apply(plan_retention_changes(metadata, census, false));
       std::vector<ShardLoad> loads;
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
-      shard_planner.set_loads(std::move(loads));
+      shard_loads.replace_loads({{"", Bytes(kAbsoluteKeyEnd)}}, std::move(loads), 1);
       apply(shard_planner.plan(metadata, census));
       if (can_finish_moves) finish_moves();
     }
@@ -150,7 +150,8 @@ class PlannerTest : public testing::Test {
   std::set<NodeId> isolated_nodes;  // Stalled as members, and healthy as spares.
   Metadata metadata;
   NodeCensus census{options};
-  ShardPlanner shard_planner{options};
+  ShardLoadTable shard_loads;
+  ShardPlanner shard_planner{options, shard_loads};
   Random random{1};
   Version version = 0;
   Instant now;

@@ -36,6 +36,7 @@
 #include "protocol/storage_messages.h"
 #include "protocol/tenant_messages.h"
 #include "protocol/tenant_sample_messages.h"
+#include "protocol/traffic_messages.h"
 #include "protocol/view_messages.h"
 #include "roles/backup/task_messages.h"
 #include "roles/log/log_directory.h"
@@ -152,23 +153,25 @@ Samples make_samples() {
       WatchElectionRequest, ListWatchersRequest, CampaignMessage, ExtendLeaseMessage,
       IdentifyRequest, IdentifyPeerRequest, ReadPublishedValueRequest, PingRequest,
       PingPeersRequest, ProgressRequest, AppendMessage, AwaitDurableRequest, ConfirmOpenRequest,
-      PersistEarlyMessage, ContinueRowsMessage, FenceRequest, RecruitLogRequest, TrimMessage, SubscribeRequest,
-      StreamDemandMessage, DescribeNodeRequest, RecruitRoleRequest, ReadVersionRequest,
-      LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest, ReportUsageRequest,
-      DescribeLoadRequest, ResolveRequest, AwaitRetryRequest, ResolverLoadRequest,
-      DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage, DurableVersionMessage,
-      ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest, AwaitRangeDurableRequest,
-      ConfirmCopyRequest, storage::RelayConfirmationRequest, RangeDigestRequest, VerifyFileRequest,
-      GetValueRequest, GetRangeRequest, FindOutcomeRequest, WatchRequest, EstimateSizeRequest,
-      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
-      FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
-      FetchPageRequest, storage::CopyCheckpointRequest, storage::DescribeConversionRequest,
+      PersistEarlyMessage, ContinueRowsMessage, FenceRequest, RecruitLogRequest, TrimMessage,
+      SubscribeRequest, StreamDemandMessage, DescribeNodeRequest, RecruitRoleRequest,
+      ReadVersionRequest, LocateRequest, FindTenantRequest, CommitRequest, AwaitCommitRequest,
+      ReportUsageRequest, DescribeLoadRequest, ResolveRequest, AwaitRetryRequest,
+      ResolverLoadRequest, DescribeCopyRequest, OpenProxySessionRequest, SubmitBatchMessage,
+      DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest,
+      AwaitRangeDurableRequest, ConfirmCopyRequest, storage::RelayConfirmationRequest,
+      RangeDigestRequest, VerifyFileRequest, GetValueRequest, GetRangeRequest, FindOutcomeRequest,
+      WatchRequest, EstimateSizeRequest, ListTenantsRequest, ChangeTenantsRequest,
+      SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest, TenantWritesMessage,
+      RangeSizesRequest, log_role::ReadTailRequest, FetchPageRequest,
+      storage::CopyCheckpointRequest, storage::DescribeConversionRequest,
       storage::SuspectDamageMessage, rpc::ReserveMemoryRequest, RelayRequest,
       ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest, LinkProbeRequest,
       FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
       ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   add_messages<ChangeFeedRequest, TrimFeedsMessage, SampleTenantRequest>(samples);
+  add_messages<TrafficSurgeMessage>(samples);
   add_messages<BackupProgressRequest, BackupStatusRequest, RelayConfigurationRequest,
                BeginRestoreRequest, RenewRestoreRequest, PublishRestoreRequest, AbortRestoreRequest,
                ChangeTenantLockRequest, PurgeTenantsRequest, backup::CopyMutationsRequest,

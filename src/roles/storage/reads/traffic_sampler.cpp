@@ -11,6 +11,13 @@ constexpr size_t kMaxSampledKeyBytes = 256;
 constexpr Duration kMaxPeriod = 10s;
 constexpr Duration kMinPeriod = 10ms;
 
+// A surge is a rate in the last interval of this factor times the earlier one, plus a constant that
+// also exceeds the noise of the sampling.
+constexpr Duration kSurgeInterval = 500ms;
+constexpr double kSurgeFactor = 1.5;
+constexpr double kMinSurgeOperationsPerSecond = 1500;
+constexpr ptrdiff_t kReportedKeyCount = 16;
+
 }  // namespace
 
 // The distances between samples are random, so that periodic traffic cannot bias them.
@@ -21,6 +28,28 @@ void TrafficSampler::add_sample(BytesView key, bool is_write, Instant now) {
   }
   samples_.push_back(std::move(sample));
   discard_old_samples(now);
+  if (now >= next_surge_check_time_) check_for_surge(now);
+}
+
+void TrafficSampler::check_for_surge(Instant now) {
+  next_surge_check_time_ = now + kSurgeInterval;
+  const Instant recent_start = std::max(now - kSurgeInterval, now - (now - period_start_) / 2);
+  const auto first_recent = std::ranges::lower_bound(samples_, recent_start, {}, &Sample::time);
+  const auto compute_rate = [](auto first, auto last, Duration duration) {
+    uint64_t operation_count = 0;
+    for (; first != last; ++first) operation_count += first->operation_count;
+    return static_cast<double>(operation_count) / to_seconds(duration);
+  };
+  if (now - recent_start < kMinPeriod) return;
+  const double earlier_rate =
+      compute_rate(samples_.begin(), first_recent, recent_start - period_start_);
+  const double recent_rate = compute_rate(first_recent, samples_.end(), now - recent_start);
+  if (recent_rate < kSurgeFactor * earlier_rate + kMinSurgeOperationsPerSecond) return;
+  const ptrdiff_t recent_count = samples_.end() - first_recent;
+  std::vector<Bytes> keys;
+  for (ptrdiff_t index = 0; index < recent_count; index += recent_count / kReportedKeyCount + 1)
+    keys.push_back(first_recent[index].key);
+  report_surge_(std::move(keys));
 }
 
 void TrafficSampler::discard_old_samples(Instant now) {
