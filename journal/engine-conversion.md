@@ -42,3 +42,16 @@ Seed 258 with `--engine mixed` then failed: a node reopened RocksDB with no memo
 A step now writes no tombstone, and lowers the trigger of level 0 to three files instead. Clients' own range clears can still delay an opening in that way.
 
 A test with damaged writes found that the target's first table, which holds only its state, was not verified. Its damage would have failed an intact copy.
+
+## Real processes
+
+Release 0.3.0 wrote rows of 1,000 bytes with `--memory 256MiB`. The new version then ran 500 transactions/s of `tenant-mix`, and the converting node was killed five times.
+Each row is one run on four cores of a loaded machine. In all of them a digest of the old rows was unchanged, the audit passed, and `verify` found equal replicas.
+
+| Copies | Size of each | Duration | Peak size of a copy | Build |
+|---|---|---|---|---|
+| 1 | 1,553 MiB | 37 s | 1.07 times | With range clears |
+| 3 | 518 MiB | 50 s for all | 1.45 to 1.60 times | With range clears |
+| 3 | 518 MiB | 52 s for all | 1.60 to 1.67 times | Final |
+
+The small copies have 14 full batches, so one compaction of level 0 is a large share of them. The limit on growth stops steps, but not such a compaction. No copy above 1.6 GB was converted.
