@@ -36,14 +36,16 @@ struct RoleHealth {
   uint64_t reclaimable_bytes = 0;
   // Of an open log: whether trimming has failed to free enough.
   bool is_space_low = false;
-  uint64_t packet_count = 0;       // From clients, since the role started.
+  // Since the role started: the packets from clients, or the batches that a log has sent.
+  uint64_t packet_count = 0;
   bool is_awaiting_space = false;  // An open log cannot write until its disk has free space.
   // Of a backup or a tenant copy: the logs should keep all streams after this version; 0 until it
   // is known.
   Version retained_version = 0;
+  uint64_t appended_bytes = 0;  // Of an open log, since it started.
   CIRRUS_FIELDS((1, kind), (2, service), (3, failure), (4, suspected_nodes), (5, has_restarted),
                 (6, reclaimable_bytes), (7, is_space_low), (12, packet_count),
-                (13, is_awaiting_space), (20, retained_version));
+                (13, is_awaiting_space), (20, retained_version), (35, appended_bytes));
 };
 
 struct StorageProgress {

@@ -82,6 +82,9 @@ struct ControllerOptions {
   // The stream batches that one log's machine should send. It must exceed
   // LogOptions::max_batches_per_second, which a log can reach with any number of subscribers.
   double log_packets_per_second = 12'000;
+  // The bytes that one log should append, and the time for which its disk should hold them.
+  double log_bytes_per_second = 64e6;
+  Duration log_space_horizon = 600s;
   // The CPU time that a node with a commit proxy, the sequencer, a resolver or a log should use.
   double commit_node_core_count = 0.7;
   // A further read version proxy needs no recovery, so it is added only near saturation.

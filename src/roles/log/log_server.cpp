@@ -76,6 +76,7 @@ void LogServer::handle_append(AppendMessage message) {
     return;
   }
   ++record_count_;
+  for (const StreamPayload& entry : record.payloads) appended_bytes_ += entry.payload.size();
   is_contended_ = message.is_contended;
   if (message.is_contended) context_.runtime.request_polling();
   subscriptions_.record_append(message);
@@ -281,6 +282,7 @@ RoleHealth LogServer::get_health() const {
     health.reclaimable_bytes = store_->get_disk_byte_count() + store_->get_spare_byte_count();
   }
   if (!store_->is_closed()) {
+    health.appended_bytes = appended_bytes_;
     health.packet_count = subscriptions_.get_batch_count();
     health.is_awaiting_space = store_->is_awaiting_space();
     health.is_space_low =

@@ -73,6 +73,7 @@ class LogServer final : public Role {
   std::optional<Error> sequencer_failure_;
   Condition gap_opened_;
   uint64_t record_count_ = 0;
+  uint64_t appended_bytes_ = 0;
   Version awaited_version_ = 0;  // The highest of any AwaitDurableRequest.
   bool is_contended_ = false;
 

@@ -22,6 +22,7 @@ void randomize_options(Random& random, ControllerOptions& options) {
   if (random.draw_boolean()) {
     options.proxy_packets_per_second = 100;
     options.log_packets_per_second = 100;
+    options.log_bytes_per_second = 100'000;
     if (random.draw_boolean()) {
       options.commit_node_core_count = options.read_version_node_core_count = 0.005;
     }

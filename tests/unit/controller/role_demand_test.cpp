@@ -147,6 +147,7 @@ class LogDemandTest : public RegistryFixture {
     uint64_t packets_per_second = 0;
     double event_loop_core_count = 0;
     double disk_thread_core_count = 0;
+    uint64_t bytes_per_second = 0;
   };
 
   void add_cluster(uint32_t log_node_count, uint32_t host_count, uint32_t storage_node_count = 30) {
@@ -172,6 +173,7 @@ class LogDemandTest : public RegistryFixture {
       for (NodeId id = 1; id <= 3; ++id) {
         NodeReport& report = reports[id];
         report.roles[0].packet_count += load.packets_per_second / 10;
+        report.roles[0].appended_bytes += load.bytes_per_second / 10;
         report.background_cpu_time += from_seconds(load.disk_thread_core_count / 10);
         report.cpu_time +=
             from_seconds((load.event_loop_core_count + load.disk_thread_core_count) / 10);
@@ -190,6 +192,24 @@ TEST_F(LogDemandTest, GroupsFollowSustainedPackets) {
   EXPECT_EQ(run_load({24'000}, 10s), 3);
   EXPECT_EQ(run_load({}, options.demand_retention / 2), 3);
   EXPECT_EQ(run_load({}, 2 * options.demand_retention), 1);
+}
+
+TEST_F(LogDemandTest, GroupsFollowTheBytesAndTheUsableSpace) {
+  add_cluster(17, 17);
+  const auto set_space = [&](uint64_t available_bytes, uint64_t reclaimable_bytes) {
+    for (NodeId id = 1; id <= 3; ++id) {
+      reports[id].disk_space.available_bytes = available_bytes;
+      reports[id].roles[0].reclaimable_bytes = reclaimable_bytes;
+    }
+  };
+  set_space(0, 0);
+  EXPECT_EQ(run_load({.bytes_per_second = 1'000'000}, 20s), 1);
+  set_space(15 * kGibibyte, 15 * kGibibyte);
+  EXPECT_EQ(run_load({.bytes_per_second = 40'000'000}, 20s), 1);
+  set_space(15 * kGibibyte, 0);
+  EXPECT_EQ(run_load({.bytes_per_second = 40'000'000}, 10s), 2);
+  set_space(90 * kGibibyte, 0);
+  EXPECT_EQ(run_load({.bytes_per_second = 200'000'000}, 10s), 4);
 }
 
 TEST_F(LogDemandTest, OnOneMachineOnlyTheEventLoopsAddGroups) {

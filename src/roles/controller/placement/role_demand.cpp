@@ -13,6 +13,12 @@ double compute_increase(uint64_t previous_count, uint64_t count) {
   return static_cast<double>(count - std::min(previous_count, count));
 }
 
+// A log leaves a disk that is nearly full, so the lower bound keeps such a disk from adding groups.
+double compute_max_byte_rate(const ControllerOptions& options, uint64_t usable_bytes) {
+  return std::clamp(static_cast<double>(usable_bytes) / to_seconds(options.log_space_horizon),
+                    options.log_bytes_per_second / 16, options.log_bytes_per_second);
+}
+
 bool has_working_role(const NodeReport& report, RoleKind kind) {
   return std::ranges::any_of(report.roles, [&](const RoleHealth& role) {
     return role.kind == kind && !role.failure.has_value();
@@ -36,19 +42,27 @@ void RoleDemand::record_work(const NodeReport& previous, const NodeReport& repor
   for (const RoleHealth& role : report.roles) {
     const auto previous_role =
         std::ranges::find(previous.roles, role.service, &RoleHealth::service);
-    if (previous_role != previous.roles.end()) record_packets(*previous_role, role);
+    if (previous_role != previous.roles.end()) {
+      record_traffic(*previous_role, role, report.disk_space);
+    }
   }
   record_cpu_time(previous, report);
 }
 
-void RoleDemand::record_packets(const RoleHealth& previous, const RoleHealth& role) {
+void RoleDemand::record_traffic(const RoleHealth& previous, const RoleHealth& role,
+                                const DiskSpace& space) {
   const double packet_count = compute_increase(previous.packet_count, role.packet_count);
   if (role.kind == RoleKind::read_version_proxy) {
     read_version_packets_.add_work(packet_count / options_.proxy_packets_per_second);
   } else if (role.kind == RoleKind::commit_proxy) {
     commit_packets_.add_work(packet_count / options_.proxy_packets_per_second);
   } else if (role.kind == RoleKind::log && !role.failure.has_value()) {
-    log_traffic_.add_work(packet_count / options_.log_packets_per_second / replica_count_);
+    const double byte_count = compute_increase(previous.appended_bytes, role.appended_bytes);
+    const double byte_rate =
+        compute_max_byte_rate(options_, space.available_bytes + role.reclaimable_bytes);
+    log_traffic_.add_work(
+        std::max(packet_count / options_.log_packets_per_second, byte_count / byte_rate) /
+        replica_count_);
   }
 }
 

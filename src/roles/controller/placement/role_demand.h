@@ -28,8 +28,8 @@ struct NodePools {
 
 // Derives the role counts from the load that the nodes report. Each further instance of a role
 // splits its batches and is one more process that a commit waits for, so a cluster of any size has
-// one of each until a resource runs short. Packets limit a machine, so only a further host relieves
-// them. CPU time limits each node.
+// one of each until a resource runs short. Packets and disks limit a machine, so only a further
+// host relieves them. CPU time limits each node.
 //
 // Invariant: no threshold is reached by work that a role repeats for each instance, or that it
 // increases when it has time. A count would otherwise grow by itself.
@@ -62,7 +62,7 @@ class RoleDemand {
   static constexpr uint32_t kShortSampleCount = 2;
   static constexpr uint32_t kLongSampleCount = 8;
 
-  void record_packets(const RoleHealth& previous, const RoleHealth& role);
+  void record_traffic(const RoleHealth& previous, const RoleHealth& role, const DiskSpace& space);
   void record_cpu_time(const NodeReport& previous, const NodeReport& report);
   uint32_t count_commit_proxies(const NodePool& pool) const;
   uint32_t count_read_version_proxies(const NodePool& pool, uint32_t used_host_count) const;
