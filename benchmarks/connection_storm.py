@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Connects many TLS clients to a new local cluster at once, and then kills the controller.
 
+With --restart, it stops and starts the whole cluster instead.
+
 Each client is a database handle that increments and checks a counter of its own. Each process of
 handles is a tenant. A further, quiet tenant connects beforehand and commits every 75 ms. The
 report is JSON, and the exit status says whether the targets were met.
@@ -15,16 +17,19 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from connection_storm_clients import Statistics, run_clients
+from connection_storm_clients import RESTART_MESSAGE, Statistics, run_clients
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 TARGET_LATENCY_SECONDS = 2
-CONNECT_TIMEOUT_SECONDS = 60
+TARGET_RESTART_SECONDS = 15
+OUTAGE_SECONDS = 3
+PROGRESS_SECONDS = 2
 
 
 class Benchmark:
@@ -80,9 +85,9 @@ class Benchmark:
             pipe.send(None)
         self.pipes += pipes
 
-    def collect_statistics(self) -> list[Statistics]:
+    def collect_statistics(self, message: str | None = None) -> list[Statistics]:
         for pipe in self.pipes:
-            pipe.send(None)
+            pipe.send(message)
         return [pipe.recv() for pipe in self.pipes]
 
     def count_events(self, event: str) -> int:
@@ -92,14 +97,15 @@ class Benchmark:
         """Lasts until the quiet tenant and `client_count` other clients have committed."""
         start_time = time.monotonic()
         samples = []
+        connected_counts = {}
         while True:
             time.sleep(0.25)
             samples.append(self.collect_statistics())
             connected_count = sum(entry.connected_count for entry in samples[-1]) - 1
             seconds = time.monotonic() - start_time
-            if seconds >= (
-                min_seconds if connected_count == client_count else CONNECT_TIMEOUT_SECONDS
-            ):
+            connected_counts[int(seconds) // PROGRESS_SECONDS] = connected_count
+            is_complete = connected_count == client_count
+            if seconds >= (min_seconds if is_complete else self.arguments.timeout):
                 break
         new_election_count = self.count_events("controller_elected") - self.election_count
         self.election_count += new_election_count
@@ -107,6 +113,7 @@ class Benchmark:
         return {
             "seconds": round(seconds, 1),
             "connected_clients": connected_count,
+            "connected_clients_by_period": " ".join(map(str, connected_counts.values())),
             "commits": sum(entry.commit_count for sample in samples for entry in sample[1:]),
             "elections": new_election_count,
             "quiet_max_latency_seconds": round(
@@ -115,6 +122,18 @@ class Benchmark:
             "max_latency_seconds": round(max(entry.max_latency_seconds for entry in entries), 3),
             "load_average": round(os.getloadavg()[0]),
         }
+
+    def measure_restart(self, client_count: int) -> dict[str, Any]:
+        """The phase begins with the start of the nodes."""
+        location = ("--directory", self.directory)
+        self.run_command("local", "stop", *location)
+        time.sleep(OUTAGE_SECONDS)
+        self.collect_statistics(RESTART_MESSAGE)
+        with ThreadPoolExecutor() as executor:
+            start = executor.submit(self.run_command, "local", "start", *location)
+            phase = self.measure_phase(client_count, 0)
+            start.result()
+        return phase
 
     def measure_phases(self) -> dict[str, Any]:
         arguments = self.arguments
@@ -133,6 +152,9 @@ class Benchmark:
 
         if storm["connected_clients"] < client_count:
             return {"storm": storm}
+        if arguments.restart:
+            os.sched_setaffinity(0, cores[:split_index])
+            return {"storm": storm, "restart": self.measure_restart(client_count)}
         nodes = json.loads(self.run_command("status", "--json"))["nodes"]
         controller = next(node for node in nodes if "controller" in node["roles"])
         os.kill(controller["pid"], signal.SIGKILL)
@@ -155,11 +177,15 @@ def main() -> int:
         action="store_true",
         help="give the servers and the clients half of the cores each",
     )
+    parser.add_argument("--timeout", type=float, default=60, help="seconds for all to connect")
+    parser.add_argument("--restart", action="store_true", help="restart instead of the kill")
     arguments = parser.parse_args()
 
     with ExitStack() as cleanup:
         report = Benchmark(arguments, cleanup).measure_phases()
     print(json.dumps(report, indent=2))
+    if "restart" in report:
+        return 0 if report["restart"]["seconds"] <= TARGET_RESTART_SECONDS else 1
     is_success = [phase["elections"] for phase in report.values()] == [0, 1] and all(
         phase["connected_clients"] == arguments.processes * arguments.handles
         and phase["max_latency_seconds"] <= TARGET_LATENCY_SECONDS

@@ -15,12 +15,14 @@ from pathlib import Path
 
 API_VERSION = 730
 POLL_SECONDS = 0.025
+RESTART_MESSAGE = "restart"
 
 
 @dataclass
 class Statistics:
     """Covers the time since the previous report, except for `connected_count`."""
 
+    # The handles that have committed since the last restart of the cluster.
     connected_count: int = 0
     commit_count: int = 0
     # Of handles that have committed before. It includes unfinished transactions.
@@ -32,6 +34,7 @@ class Clients:
 
     def __init__(self, library_path: Path) -> None:
         self.statistics = Statistics()
+        self.connected_keys: set[bytes] = set()
         self.library = ctypes.CDLL(str(library_path))
         for name in ("get", "commit", "on_error"):
             getattr(self.library, f"fdb_transaction_{name}").restype = c_void_p
@@ -47,7 +50,7 @@ class Clients:
         check_error(self.library.fdb_database_create_transaction(database, byref(transaction)))
         yield  # Every handle exists before the first one connects.
         yield from self.increment_counter(transaction, key, 0)
-        self.statistics.connected_count += 1
+        self.connected_keys.add(key)
         for count in itertools.count(1):
             start_time = time.monotonic() + random.uniform(0, 2 * interval_seconds)
             while time.monotonic() < start_time:
@@ -59,6 +62,7 @@ class Clients:
                     self.statistics.max_latency_seconds, time.monotonic() - start_time
                 )
             self.statistics.commit_count += 1
+            self.connected_keys.add(key)
 
     def increment_counter(self, transaction: c_void_p, key: bytes, count: int) -> Iterator[None]:
         self.library.fdb_transaction_reset(transaction)
@@ -131,6 +135,8 @@ def run_clients(
         for handle in handles:
             next(handle)
         if pipe.poll(POLL_SECONDS):
-            pipe.recv()
+            if pipe.recv() == RESTART_MESSAGE:
+                clients.connected_keys.clear()
+            clients.statistics.connected_count = len(clients.connected_keys)
             pipe.send(clients.statistics)
-            clients.statistics = Statistics(clients.statistics.connected_count)
+            clients.statistics = Statistics()
