@@ -13,6 +13,8 @@
 
 namespace cirrus::rpc {
 
+class HandshakeGate;
+
 // Sees the frames of one channel, a local one too, in the turn that queues or handles them.
 class FrameObserver {
  public:
@@ -85,6 +87,11 @@ struct TransportOptions {
 
   // If set, every connection uses mutual TLS. Otherwise every peer has node access.
   std::shared_ptr<TlsContext> tls;
+
+  // If set, outgoing TLS connections wait there with this rank. The clients of one event loop
+  // share a gate.
+  std::shared_ptr<HandshakeGate> handshake_gate;
+  uint64_t handshake_rank = 0;
 
   // Encoded fields to append to every struct that is sent, which imitates a later software version.
   Bytes extra_fields;

@@ -1,6 +1,7 @@
 #include "rpc/client_channel.h"
 
 #include "base/probe.h"
+#include "rpc/tls/handshake_gate.h"
 #include "rpc/tls/handshake_records.h"
 #include "rpc/wire_compatibility.h"
 #include "runtime/combinators.h"
@@ -87,6 +88,17 @@ Task<> ClientChannel::run_locally(Channel& server) {
 
 Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer,
                                            Authenticator& authenticator) {
+  std::optional<HandshakeGate::Ticket> ticket;
+  if (options_.tls != nullptr && options_.handshake_gate != nullptr) {
+    ticket.emplace(*options_.handshake_gate, address, options_.handshake_rank);
+    // Like a wait in the server's queue, this is no silence, and no reason for other connections.
+    state_ = ConnectionState::handshaking;
+    peer.is_handshake_computing = true;
+    const Status admission = co_await ticket->wait_for_admission();
+    if (!admission.is_ok()) co_return close(admission.get_error());
+    peer.is_handshake_computing = false;
+    state_ = ConnectionState::disconnected;
+  }
   auto socket = co_await runtime_.get_network().connect(address);
   if (!socket.is_ok()) co_return close(socket.get_error());
   peer.socket = *std::move(socket);
@@ -98,6 +110,7 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
   const Hello own_hello{.is_node = is_node_, .restore_id = restore_.id};
   const Result<Hello> hello = co_await exchange_hellos(peer.get(), own_hello);
   if (!hello.is_ok()) co_return close(hello.get_error());
+  ticket.reset();
   if (is_node_ || options_.requires_current_servers) {
     const Status compatible = check_node_wire_version(*hello, address);
     if (!compatible.is_ok()) {
@@ -150,8 +163,12 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
       send_frame(FrameKind::ping, 0);
     }
   }
-  close(make_error(ErrorCode::connection_failed, "{} was silent for {} s", address.to_string(),
-                   to_seconds(options_.silence_timeout)));
+  const Error error = make_error(ErrorCode::connection_failed, "{} was silent for {} s",
+                                 address.to_string(), to_seconds(options_.silence_timeout));
+  if (options_.handshake_gate != nullptr && state_ != ConnectionState::established) {
+    options_.handshake_gate->fail_waiting_handshakes(address, error);
+  }
+  close(error);
 }
 
 Status ClientChannel::handle_frame(const Frame& frame) {

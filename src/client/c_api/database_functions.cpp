@@ -56,6 +56,9 @@ void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string p
   auto* posted_options = new DatabaseOptions(std::move(options));
   handle->get_thread().post(Urgency::immediate, [handle, posted_options](BytesView, BytesView) {
     const std::unique_ptr<DatabaseOptions> owned_options(posted_options);
+    rpc::TransportOptions& transport = owned_options->transport;
+    transport.handshake_gate = get_network_thread().get_handshake_gate();
+    transport.handshake_rank = transport.handshake_gate->allocate_rank();
     handle->database.emplace(get_network_thread().get_runtime(), handle->cluster_file,
                              std::move(*owned_options));
   });

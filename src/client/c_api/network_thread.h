@@ -9,6 +9,7 @@
 
 #include "client/c_api/future.h"
 #include "client/c_api/object_pool.h"
+#include "rpc/tls/handshake_gate.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::c_api {
@@ -109,6 +110,7 @@ class NetworkThread {
   // The rest is for the network thread only.
 
   Runtime& get_runtime() { return runtime_; }
+  const std::shared_ptr<rpc::HandshakeGate>& get_handshake_gate() const { return handshake_gate_; }
 
   template <typename Object>
   void recycle_object(Object* object) {
@@ -133,6 +135,7 @@ class NetworkThread {
   Task<> run_commands();
 
   RealRuntime runtime_;
+  std::shared_ptr<rpc::HandshakeGate> handshake_gate_ = std::make_shared<rpc::HandshakeGate>();
   std::atomic<std::thread::id> thread_id_;
   Condition woken_;
   bool is_woken_ = false;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/memory_reservation.h"
+#include "rpc/tls/handshake_gate.h"
 #include "unit/security/transport_fixture.h"
 
 namespace cirrus::rpc {
@@ -130,6 +131,51 @@ TEST_F(UnknownTagStorm, DoesNotDelayAKnownCredentialOnTheSameHost) {
   count_completions_before(start_client(tls));
   prepare_storm();
   expect_early_completion(start_client_on_storm_host(tls));
+}
+
+// All clients share one process, and thus its worker.
+class SharedProcessStorm : public HandshakeStorm {
+ protected:
+  SharedProcessStorm() {
+    options_.silence_timeout = 25ms;
+    start_server({}, Principal{Access::node});
+    options_.tls = authority_.issue(kFirstTenant);
+    options_.handshake_gate = std::make_shared<HandshakeGate>();
+  }
+
+  Call<Bytes> start_ranked_client(uint64_t rank) {
+    options_.handshake_rank = rank;
+    return add_client().call(endpoint_, EchoRequest{});
+  }
+
+  void start_clients(size_t client_count) {
+    while (calls_.size() < client_count) calls_.push_back(start_ranked_client(calls_.size() + 1));
+    client_process_.wake();
+  }
+};
+
+// The worker needs longer for all clients than the server waits for one of them.
+TEST_F(SharedProcessStorm, NoHandshakeTimesOutBehindTheOthers) {
+  start_clients(3 * kClientCount);
+  EXPECT_EQ(count_successes(), calls_.size());
+}
+
+TEST_F(SharedProcessStorm, EarlierClientPrecedesTheWaitingOnes) {
+  start_clients(kClientCount);
+  world_.run_for(5ms);
+  Call<Bytes> call = start_ranked_client(0);
+  client_process_.wake();
+  EXPECT_LT(count_completions_before(std::move(call)), 3 * HandshakeGate::kMaxRunningCount);
+}
+
+TEST_F(SharedProcessStorm, SilentServerFailsAllClientsAfterOneTimeout) {
+  server_process_.pause();
+  start_clients(kClientCount);
+  world_.run_for(2 * options_.silence_timeout);
+  for (Call<Bytes>& call : calls_) {
+    ASSERT_TRUE(call.is_ready());
+    EXPECT_TRUE(call.take_result().has_error(ErrorCode::request_not_sent));
+  }
 }
 
 Task<> run_steps(HandshakeQueue& queue, HandshakeTag tag, size_t step_count) {
