@@ -107,3 +107,8 @@ No independent model has tested the periodic check of a damaged copy's free spac
 `ProxyBalance.BusyReadVersionProxiesRedirectTheirExcessClients` failed at ba0adfaa, with 1.174 times the mean share against its limit of 1.15. At 8e9027ee, 16 seeds
 gave 1.04 to 1.13. Subtracting half a standard error from the excess gave 1.02 to 1.14, and halving the redirected fraction 1.02 to 1.15, so neither was kept.
 A redirected client draws among all proxies, the overloaded ones included; naming the least loaded one is untried.
+
+## A slow opening of the engine delays a node's other roles
+
+In a seed with `--engine mixed`, a node spent over 25 simulated seconds in RocksDB's removal of range tombstones at its opening, and registered with no controller meanwhile,
+although the cluster needed its log. The conversion no longer writes such tombstones, but clients' range clears on RocksDB can. Registering before storage has opened would remove the dependency.

@@ -106,3 +106,22 @@ other machines; three parallel reads have shown no gain. On one machine, a rebui
 for 6 s, with 42 to 99 ms.
 
 On nodes with 1.1 GB, a request for the loads of 1,140 ranges, of which 338 and 490 had rows, took 25 to 58 ms. Directly after commits of 0.1, 1 and 5 MB, size estimates were within 5%.
+
+## Rebuilds with the native engine (measured, not changed)
+
+`repair_benchmark.py --gigabytes 1.5 --keys 100000 --duration 20 --memory 512MiB`, one run, with all processes on four cores of a loaded machine, at 75,000 transactions/s.
+It restored 1,882 MB at 220 MB/s, and the writing p99 of the run rose from 13 to 55 ms. Both miss their goals.
+
+| Phase | Duration | Writing p99 of its seconds |
+|---|---|---|
+| Copy from one source, from a limit of 16 MiB/s upwards | 4.9 s | 23 to 49 ms |
+| Verification of all files, unpaced | 2.2 s | 19 to 22 ms |
+| Replay of the stream since the checkpoint | 1.4 s | 70 to 113 ms |
+
+The seconds were matched to the phases by their order, so the last column may be shifted by one. Three designs were considered, and none was built:
+
+| Design | What it needs | Why not yet |
+|---|---|---|
+| Files from all teammates, each for one key range | A checkpoint at one agreed version on each source, which waits for the 5 s read window; a checksum seed for each table that survives renumbering; a merge of manifests; resumption by range | The receiver's disk and link are as fast as one source's, so it halves each source's load but barely raises the rate. One machine cannot show the gain. |
+| Verify each table when it arrives | The manifest first, a verification without an open engine, and a record of verified files across attempts | At most 35% more throughput here, for the same device reads. |
+| Moves that copy whole tables of the base run | The same renumbering, and the upper runs' changes as rows | Not begun. A dropped range already deletes the tables that lie wholly inside it. |
