@@ -95,6 +95,9 @@ CIRRUS_ERROR(feed_not_found, 10500, permanent, "The tenant has no change feed wi
 CIRRUS_ERROR(feed_already_exists, 10501, permanent, "The tenant has a change feed with this name")
 CIRRUS_ERROR(feed_position_trimmed, 10502, permanent, "The change feed lacks this position")
 
+// Expiry.
+CIRRUS_ERROR(invalid_time_to_live, 10510, permanent, "ttl_ms must be digits, up to 100 years")
+
 // The C ABI.
 CIRRUS_ERROR(future_released, 1102, permanent, "The future's memory has been released")
 CIRRUS_ERROR(no_cluster_file_found, 1515, permanent, "No cluster file was found")

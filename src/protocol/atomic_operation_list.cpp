@@ -1,6 +1,7 @@
 #include "protocol/atomic_operation_list.h"
 
 #include "protocol/key_space.h"
+#include "protocol/stored_value.h"
 
 namespace cirrus {
 namespace {
@@ -36,7 +37,16 @@ bool AtomicOperationList::append_encoded(BytesView encoded) {
   return true;
 }
 
-std::optional<Bytes> AtomicOperationList::apply_to(std::optional<Bytes> value) const {
+std::optional<Bytes> AtomicOperationList::apply_to(std::optional<Bytes> stored_value) const {
+  StoredValueEditor editor(std::move(stored_value));
+  for (Reader reader(encoded_); !reader.is_at_end();) {
+    const auto type = reader.read_fixed<MutationType>();
+    editor.apply_operation(type, reader.read_bytes());
+  }
+  return editor.take_stored_value();
+}
+
+std::optional<Bytes> AtomicOperationList::apply_to_decoded(std::optional<Bytes> value) const {
   for (Reader reader(encoded_); !reader.is_at_end();) {
     const auto type = reader.read_fixed<MutationType>();
     apply_atomic_operation_in_place(type, value, reader.read_bytes());

@@ -14,7 +14,9 @@ class AtomicOperationList {
   // Returns false if `encoded` is malformed.
   [[nodiscard]] bool append_encoded(BytesView encoded);
 
-  std::optional<Bytes> apply_to(std::optional<Bytes> value) const;
+  // The first takes and returns the form of protocol/stored_value.h.
+  std::optional<Bytes> apply_to(std::optional<Bytes> stored_value) const;
+  std::optional<Bytes> apply_to_decoded(std::optional<Bytes> value) const;
 
   bool empty() const { return encoded_.empty(); }
   const Bytes& get_encoded() const { return encoded_; }

@@ -148,6 +148,7 @@ class Metadata::Update {
     metadata_.tenant_names_.erase(tenant.name);
     metadata_.restricted_tenants_.erase(tenant.name);
     metadata_.tenants_with_feeds_.erase(tenant.name);
+    metadata_.expiring_tenants_.erase(tenant.name);
     metadata_.tenants_.erase(id);
   }
 
@@ -214,6 +215,9 @@ bool Metadata::put_tenant(const TenantInfo& tenant) {
     tenants_with_feeds_.erase(tenant.name);
   } else {
     tenants_with_feeds_.insert_or_assign(tenant.name, tenant.id);
+  }
+  if (tenant.expiry == ExpiryState::active) {
+    expiring_tenants_.insert_or_assign(tenant.name, tenant.id);
   }
   if (!tenants_.insert_or_assign(tenant.id, tenant)) return false;
   const bool is_name_new = tenant_names_.insert_or_assign(tenant.name, tenant.id);

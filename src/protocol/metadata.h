@@ -40,6 +40,13 @@ struct FeedInfo {
   CIRRUS_STORED_FIELDS((1, name), (2, prefix), (3, retention), (4, start_version));
 };
 
+// A tenant has rows with deadlines only after it has left `unused`. It never returns to a state.
+enum class ExpiryState : uint8_t {
+  unused,
+  suspended,  // A restore has written deadlines, and no key expires until an operator permits it.
+  active,
+};
+
 struct TenantInfo {
   TenantId id = 0;
   Bytes name;
@@ -53,9 +60,10 @@ struct TenantInfo {
   // How often an administrator has locked or unlocked the tenant.
   uint64_t lock_change_count = 0;
   std::vector<FeedInfo> feeds;  // In name order.
+  ExpiryState expiry = ExpiryState::unused;
   CIRRUS_STORED_FIELDS((1, id), (2, name), (3, creation_request_id), (4, is_locked),
-                       (5, is_over_storage_quota), (6, quota), (20, lock_change_count),
-                       (30, feeds));
+                       (5, is_over_storage_quota), (6, quota), (20, lock_change_count), (30, feeds),
+                       (40, expiry));
 
   const FeedInfo* find_feed(std::string_view feed_name) const;
 
@@ -271,6 +279,8 @@ class Metadata {
   // Those that are locked or over their storage quota.
   const PagedMap<TenantId>& get_restricted_tenants() const { return restricted_tenants_; }
   const PagedMap<TenantId>& get_tenants_with_feeds() const { return tenants_with_feeds_; }
+  // Those in ExpiryState::active.
+  const PagedMap<TenantId>& get_expiring_tenants() const { return expiring_tenants_; }
   const TenantQuota& get_default_quota() const { return default_quota_; }
   const TenantMapHistory& get_tenant_map_history() const { return tenant_map_history_; }
   const RequestOutcomes& get_request_outcomes() const { return *request_outcomes_; }
@@ -331,6 +341,7 @@ class Metadata {
   PagedMap<TenantId> tenant_names_;
   PagedMap<TenantId> restricted_tenants_;
   PagedMap<TenantId> tenants_with_feeds_;
+  PagedMap<TenantId> expiring_tenants_;
   TenantMapHistory tenant_map_history_{0};
   CopyOnWrite<RequestOutcomes> request_outcomes_;
   std::map<TeamId, Team> teams_;

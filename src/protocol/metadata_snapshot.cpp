@@ -3,8 +3,8 @@
 namespace cirrus {
 namespace {
 
-// About the encoded size of a tenant or a shard, without its name or key.
-constexpr size_t kEntryOverheadBytes = 48;
+// About the encoded size of a shard, without its key.
+constexpr size_t kShardOverheadBytes = 48;
 
 }  // namespace
 
@@ -29,11 +29,11 @@ SnapshotPart SnapshotSplitter::take_part(Version version, size_t max_bytes) {
   size_t byte_count = 0;
   for (; byte_count < max_bytes && next_tenant_ != metadata_.tenant_names_.end(); ++next_tenant_) {
     part.tenants.push_back(*metadata_.find_tenant(next_tenant_->second));
-    byte_count += kEntryOverheadBytes + part.tenants.back().name.size();
+    byte_count += serialize(part.tenants.back()).size();
   }
   for (; byte_count < max_bytes && next_shard_ != metadata_.shards_.end(); ++next_shard_) {
     part.shards.push_back({(*next_shard_).begin, (*next_shard_).value});
-    byte_count += kEntryOverheadBytes + part.shards.back().begin.size();
+    byte_count += kShardOverheadBytes + part.shards.back().begin.size();
   }
   part.is_last = next_shard_ == metadata_.shards_.end();
   return part;

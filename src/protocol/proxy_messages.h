@@ -8,6 +8,7 @@
 #include "protocol/last_write_messages.h"
 #include "protocol/mutation.h"
 #include "protocol/outcome_record.h"
+#include "protocol/set_expiry.h"
 
 namespace cirrus {
 
@@ -118,10 +119,13 @@ struct CommitRequest {
   // `tenant_map_read_names`. Those ranges are sorted and disjoint; an empty list means all names.
   std::optional<Version> tenant_map_read_version;
   KeyRangeList tenant_map_read_names;
+  std::vector<ExpirySpan> expiry_spans;  // In index order. Earlier sets do not expire.
+  // The cluster's own commit, which must not wait for the tenant's quota. Needs node access.
+  bool is_internal = false;
   CIRRUS_FIELDS((1, tenant), (2, id), (3, read_version), (4, expiry_version), (5, read_ranges),
                 (6, mutations), (7, do_mutations_conflict), (8, write_ranges), (9, transaction_id),
                 (10, conflict_count), (11, accepts_early_conflict), (12, tenant_map_read_version),
-                (13, tenant_map_read_names));
+                (13, tenant_map_read_names), (40, expiry_spans), (41, is_internal));
 };
 
 // An attempt with this `conflict_count` or more may hold a read reservation at the sequencer.

@@ -11,7 +11,7 @@ void KeyWrite::add_operation(MutationType type, BytesView operand) {
 }
 
 std::optional<Bytes> KeyWrite::apply_to(std::optional<Bytes> stored_value) const {
-  return is_independent ? value : operations.apply_to(std::move(stored_value));
+  return is_independent ? value : operations.apply_to_decoded(std::move(stored_value));
 }
 
 KeyRange get_versionstamp_range(BytesView key_parameter, Version read_version) {

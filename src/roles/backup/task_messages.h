@@ -4,6 +4,7 @@
 // random names. A task therefore has no effect until a manifest lists its objects.
 
 #include "backup/manifest.h"
+#include "protocol/wall_clock_messages.h"
 
 namespace cirrus::backup {
 
@@ -57,16 +58,6 @@ struct CopyPagesRequest {
   KeyRange range;
   Version min_version = 0;
   CIRRUS_FIELDS((1, context), (2, range), (3, min_version));
-};
-
-struct WallClockReply {
-  UnixTime time{};
-  CIRRUS_FIELDS((1, time));
-};
-
-struct WallClockRequest {
-  static constexpr rpc::MessageSpec kSpec{"backup.read_wall_clock"};
-  using Reply = WallClockReply;
 };
 
 }  // namespace cirrus::backup

@@ -16,6 +16,7 @@
 #include "protocol/backpressure_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
+#include "protocol/expiry_messages.h"
 #include "protocol/feed_messages.h"
 #include "protocol/fork_messages.h"
 #include "protocol/identity_messages.h"
@@ -175,8 +176,8 @@ Samples make_samples() {
   add_messages<BackupProgressRequest, BackupStatusRequest, RelayConfigurationRequest,
                BeginRestoreRequest, RenewRestoreRequest, PublishRestoreRequest, AbortRestoreRequest,
                ChangeTenantLockRequest, PurgeTenantsRequest, backup::CopyMutationsRequest,
-               backup::CopyPagesRequest, backup::WallClockRequest, backup::CopyTenantRequest>(
-      samples);
+               backup::CopyPagesRequest, WallClockRequest, GetTimeToLiveRequest,
+               EnableExpiryRequest, ResumeExpiryRequest, backup::CopyTenantRequest>(samples);
   return samples;
 }
 
