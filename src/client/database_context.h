@@ -1,11 +1,34 @@
 #pragma once
 
+#include "client/read_options.h"
 #include "client/reads/hot_value_cache.h"
 #include "client/retry_identity.h"
+#include "client/single_flight.h"
 #include "client/watch_monitor.h"
 #include "client/writes/committer.h"
 
 namespace cirrus::client {
+
+// All that determines the result of a scan of a feed's rows.
+struct FeedScan {
+  TenantId tenant = 0;
+  Version version = 0;
+  KeyRange range;
+  uint32_t row_limit = 0;
+  uint32_t byte_limit = 0;
+  bool is_reverse = false;
+
+  friend auto operator<=>(const FeedScan&, const FeedScan&) = default;
+};
+
+// A head never returns to an earlier position, so watches from any versions with it are equivalent.
+struct FeedWatch {
+  TenantId tenant = 0;
+  Bytes head_key;
+  Bytes head;
+
+  friend auto operator<=>(const FeedWatch&, const FeedWatch&) = default;
+};
 
 // The parts of a Database, in dependency order.
 struct DatabaseContext {
@@ -56,6 +79,9 @@ struct DatabaseContext {
   RetryIdentities retry_identities;
   WatchMonitor watch_monitor{transport, read_versions, options};
   uint32_t watch_count = 0;
+  // One change wakes all subscribers of a feed, which then have the same position and read version.
+  SingleFlight<FeedScan, Result<std::shared_ptr<const RangeResult>>> feed_scans;
+  SingleFlight<FeedWatch, Status> feed_watches;
 };
 
 }  // namespace cirrus::client

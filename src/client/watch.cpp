@@ -5,8 +5,10 @@
 #include <vector>
 
 #include "base/backoff.h"
+#include "client/reads/feed_reads.h"
 #include "client/reads/reads.h"
 #include "client/watch_state.h"
+#include "protocol/feed_rows.h"
 
 namespace cirrus {
 namespace {
@@ -202,7 +204,7 @@ Task<> WatchState::run(boost::intrusive_ptr<Attempt> attempt, Task<Status> read)
       request_.context = {tenant_->id, commit->version};
     }
     attempt = nullptr;
-    status = co_await wait_for_change();
+    status = co_await (is_feed_key(request_.key) ? wait_for_new_head() : wait_for_change());
   }
   --context_.watch_count;
   outcome_.set_value(std::move(status));
@@ -213,7 +215,9 @@ Task<Status> WatchState::read_value_and_commit(boost::intrusive_ptr<Attempt> att
                                                KeyWrite write, Status absence_status) {
   const Status status = co_await attempt->prepare_reads();
   Result<std::optional<Bytes>> value = status.is_ok() ? Error{} : status.get_error();
-  if (status.is_ok()) {
+  if (status.is_ok() && is_feed_key(request_.key)) {
+    value = co_await read_feed_row(*attempt, request_.key);
+  } else if (status.is_ok()) {
     value = co_await read_value(*attempt, request_.key, std::move(write), Isolation::snapshot);
   }
   if (value.is_ok() && !value->has_value() && !absence_status.is_ok())
@@ -226,6 +230,11 @@ Task<Status> WatchState::read_value_and_commit(boost::intrusive_ptr<Attempt> att
   tenant_ = attempt->get_tenant();
   guard.reset();
   co_return co_await attempt->wait_for_commit();
+}
+
+Task<Status> WatchState::wait_for_new_head() {
+  return context_.feed_watches.run_shared({tenant_->id, request_.key, *request_.value},
+                                          [this] { return wait_for_change(); });
 }
 
 Task<Status> WatchState::wait_for_change() {

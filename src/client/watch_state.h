@@ -24,6 +24,7 @@ class WatchState {
   Task<Status> read_value_and_commit(boost::intrusive_ptr<Attempt> attempt,
                                      std::optional<Attempt::ReadGuard> guard, KeyWrite write,
                                      Status absence_status);
+  Task<Status> wait_for_new_head();
   Task<Status> wait_for_change();
 
   DatabaseContext& context_;

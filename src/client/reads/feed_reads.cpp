@@ -37,16 +37,32 @@ Status decode_row(const FeedKeys& keys, const KeyValueView& row, FeedRows& rows)
   return {};
 }
 
+using SharedRows = Result<std::shared_ptr<const RangeResult>>;
+
+Task<SharedRows> run_scan(Attempt& attempt, const FeedScan& scan) {
+  const RangeOptions options{scan.row_limit, scan.byte_limit, scan.is_reverse, Isolation::snapshot};
+  Result<RangeResult> result = co_await scan_range(attempt, scan.range, options, nullptr);
+  CIRRUS_CO_RETURN_IF_ERROR(result);
+  co_return std::make_shared<const RangeResult>(*std::move(result));
+}
+
+// Requires: the attempt is prepared.
+Task<SharedRows> share_scan(Attempt& attempt, KeyRange range, const RangeOptions& options) {
+  const FeedScan scan{attempt.get_tenant()->id, *attempt.get_read_version(), std::move(range),
+                      options.row_limit,        options.byte_limit,          options.is_reverse};
+  return attempt.get_context().feed_scans.run_shared(
+      scan, [&attempt, scan] { return run_scan(attempt, scan); });
+}
+
 // Adds the rows of `range` to `rows`, and returns whether a limit has ended the scan.
 Task<Result<bool>> scan_rows(Attempt& attempt, const FeedKeys& keys, KeyRange range,
                              RangeOptions options, FeedRows& rows) {
-  options.isolation = Isolation::snapshot;
-  const Result<RangeResult> result =
-      co_await scan_range(attempt, std::move(range), options, nullptr);
+  const SharedRows result = co_await share_scan(attempt, std::move(range), options);
   CIRRUS_CO_RETURN_IF_ERROR(result);
-  for (const KeyValueView& row : result->rows)
+  for (const KeyValueView& row : (*result)->rows) {
     CIRRUS_CO_RETURN_IF_ERROR(decode_row(keys, row, rows));
-  co_return result->has_more;
+  }
+  co_return (*result)->has_more;
 }
 
 // A salvage writes the state of each feed that the metadata has. It may also bring back the rows
@@ -166,6 +182,13 @@ Task<Result<ChangePage>> read_changes(Attempt& attempt, std::string feed, KeyRan
     add_prefix_conflict(attempt, *rows->state);
   }
   co_return std::move(rows->page);
+}
+
+Task<Result<std::optional<Bytes>>> read_feed_row(Attempt& attempt, Bytes key) {
+  const SharedRows result = co_await share_scan(attempt, make_single_key_range(key), {});
+  CIRRUS_CO_RETURN_IF_ERROR(result);
+  if ((*result)->rows.empty()) co_return std::nullopt;
+  co_return Bytes((*result)->rows.begin()->value);
 }
 
 Task<Result<Bytes>> read_feed_head(Attempt& attempt, std::string feed, Isolation isolation) {

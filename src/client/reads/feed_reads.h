@@ -12,4 +12,7 @@ Task<Result<ChangePage>> read_changes(Attempt& attempt, std::string feed, KeyRan
                                       RangeOptions options);
 Task<Result<Bytes>> read_feed_head(Attempt& attempt, std::string feed, Isolation isolation);
 
+// A snapshot read. Requires: is_feed_key(key), and the attempt is prepared.
+Task<Result<std::optional<Bytes>>> read_feed_row(Attempt& attempt, Bytes key);
+
 }  // namespace cirrus::client

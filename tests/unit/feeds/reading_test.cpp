@@ -23,6 +23,21 @@ class FeedReading : public FeedFixture {
     };
   }
 
+  static Task<Result<DescribeNodeReply>> describe_node(rpc::Transport& transport, Address node) {
+    co_return co_await transport.call({node, kNodeService}, DescribeNodeRequest{});
+  }
+
+  double sum_storage_metric(std::string_view name) {
+    double sum = 0;
+    for (const Address& node :
+         cluster_.inspect_with_metadata().find_role_addresses(RoleKind::storage)) {
+      const DescribeNodeReply reply = *cluster_.run(describe_node(cluster_.get_transport(), node));
+      const auto role = std::ranges::find(reply.metrics, RoleKind::storage, &RoleMetrics::kind);
+      sum += std::ranges::find(role->metrics, name, &Metric::name)->value;
+    }
+    return sum;
+  }
+
   Future<Status> start_watch(const std::string& feed) {
     Transaction transaction(database_);
     const Watch watch = transaction.watch_feed_head(feed);
@@ -114,6 +129,44 @@ TEST_F(FeedReading, AWatchFiresAtAChangeOfThePrefixAndAtTheDeletion) {
   watch = start_watch("config");
   ASSERT_EQ(run_to_outcome(database_.delete_feed("default", "config")), "ok");
   EXPECT_EQ(wait_for_outcome(watch, 50ms), "ok");
+}
+
+TEST_F(FeedReading, WatchesOfOneClientShareTheirStreamsEvenAfterACancellation) {
+  std::optional<Watch> first = transaction_.watch_feed_head("config");
+  commit_writes();
+  std::vector<Future<Status>> watches;
+  while (watches.size() < 20) watches.push_back(start_watch("config"));
+  first.reset();
+  world_.run_for(1s);
+  EXPECT_EQ(sum_storage_metric("watches"), 2);
+  EXPECT_TRUE(std::ranges::none_of(watches, &Future<Status>::is_ready));
+
+  set_key("c/a", "");
+  const Future<Status> later = start_watch("config");
+  for (const Future<Status>& watch : watches) EXPECT_EQ(wait_for_outcome(watch, 50ms), "ok");
+  EXPECT_EQ(wait_for_outcome(later, 1s), "pending");
+}
+
+TEST_F(FeedReading, ConcurrentReadsShareARequestOnlyAtOneVersion) {
+  const Version old_version = set_key("c/a", "1");
+  const Version new_version = set_key("c/a", "2");
+  ASSERT_EQ(read_from("").size(), 2);
+  const double read_count = sum_storage_metric("reads_total");
+  std::deque<Transaction> transactions;
+  std::vector<Future<Result<ChangePage>>> pages;
+  for (int index = 0; index < 20; ++index) {
+    Transaction& transaction = transactions.emplace_back(database_);
+    transaction.set_read_version(index % 2 == 0 ? old_version : new_version);
+    pages.push_back(start_task(transaction.read_changes("config", {"", "\xff"})));
+  }
+  world_.run_for(1us);
+  transactions.front().cancel();
+  ASSERT_EQ(wait_for_outcome(pages.front()), "transaction_cancelled");
+  for (size_t index = 1; index < pages.size(); ++index) {
+    ASSERT_EQ(wait_for_outcome(pages[index]), "ok");
+    EXPECT_EQ(pages[index].get_value()->changes.size(), 1 + index % 2);
+  }
+  EXPECT_LE(sum_storage_metric("reads_total") - read_count, 3);
 }
 
 TEST_F(FeedReading, AnUnknownFeedGetsAnErrorThatNamesIt) {
