@@ -14,6 +14,7 @@
 #include "cluster/disaster_recovery/lost_coordinators.h"
 #include "node/node_identity.h"
 #include "protocol/backpressure_messages.h"
+#include "protocol/claim_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
 #include "protocol/expiry_messages.h"
@@ -162,10 +163,10 @@ Samples make_samples() {
       DurableVersionMessage, ProposeDeltaRequest, CommittedVersionRequest, ShardLoadsRequest,
       AwaitRangeDurableRequest, ConfirmCopyRequest, storage::RelayConfirmationRequest,
       RangeDigestRequest, VerifyFileRequest, GetValueRequest, GetRangeRequest, FindOutcomeRequest,
-      WatchRequest, EstimateSizeRequest, ListTenantsRequest, ChangeTenantsRequest,
-      SetTenantQuotaRequest, MeasureTenantsRequest, FindLargestTenantsRequest, TenantWritesMessage,
-      RangeSizesRequest, log_role::ReadTailRequest, FetchPageRequest,
-      storage::CopyCheckpointRequest, storage::DescribeConversionRequest,
+      WatchRequest, ClaimRowsRequest, ClaimCommittedMessage, EstimateSizeRequest,
+      ListTenantsRequest, ChangeTenantsRequest, SetTenantQuotaRequest, MeasureTenantsRequest,
+      FindLargestTenantsRequest, TenantWritesMessage, RangeSizesRequest, log_role::ReadTailRequest,
+      FetchPageRequest, storage::CopyCheckpointRequest, storage::DescribeConversionRequest,
       storage::SuspectDamageMessage, rpc::ReserveMemoryRequest, RelayRequest,
       ListRevocationsRequest, ExchangeRevocationsRequest, RelayedHeartbeatRequest, LinkProbeRequest,
       FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
