@@ -30,6 +30,7 @@ struct JobArguments {
   std::optional<uint32_t> conflict_range_count;
   std::optional<uint32_t> clear_key_count;
   std::optional<double> change_rate;
+  std::optional<uint32_t> ttl_ms;
   std::string request_name;
   bool is_retry_immediate = false;
   bool is_redrawing_keys = false;
@@ -84,6 +85,7 @@ void override_traffic_options(const JobArguments& arguments, traffic::TrafficOpt
   options.conflict_range_count =
       arguments.conflict_range_count.value_or(options.conflict_range_count);
   options.clear_key_count = arguments.clear_key_count.value_or(options.clear_key_count);
+  if (arguments.ttl_ms.has_value()) options.max_time_to_live = *arguments.ttl_ms * 1ms;
   options.commits_per_writer_second =
       arguments.change_rate.value_or(options.commits_per_writer_second);
   options.request_name = arguments.request_name;
@@ -242,6 +244,8 @@ void add_job_options(CLI::App& group, const std::string& prefix, JobArguments& j
   add_option("conflict-ranges", job.conflict_range_count, "Explicit ranges in a rewrite", 0,
              200'000);
   add_option("clear-keys", job.clear_key_count, "Sequential keys in one clear", 0, 1'000'000'000);
+  add_option("ttl-ms", job.ttl_ms, "The longest time to live in expiry; 0 means none", 0U,
+             UINT32_MAX);
   add_option("change-rate", job.change_rate, "Commits per second of change-feed's writer", 1.0,
              1e6);
   group.add_option(prefix + "dataset", job.dataset, "The prefix of the tenant names");

@@ -64,6 +64,11 @@ Task<Status> set_lock(Database& database, const TenantOptions& options) {
   co_return co_await client.set_tenant_lock(options.names.front(), kIsReadOnly);
 }
 
+Task<Status> resume_expiry(Database& database, const TenantOptions& options) {
+  BackupClient client(database);
+  co_return co_await client.resume_expiry(options.names.front());
+}
+
 std::string get_printable_name(const TenantInfo& tenant) {
   return escape_bytes(tenant.name, kMaxTenantNameBytes);
 }
@@ -89,6 +94,7 @@ nlohmann::ordered_json convert_tenant(const TenantInfo& tenant) {
   }
   row["over_storage_quota"] = tenant.is_over_storage_quota;
   row["locked"] = tenant.is_read_only();
+  row["expiry_suspended"] = tenant.expiry == ExpiryState::suspended;
   return row;
 }
 
@@ -218,6 +224,8 @@ void add_tenant_command(CommandSet& commands) {
   };
   add_with_name("lock", "Make a tenant refuse commits", set_lock<true>);
   add_with_name("unlock", "Permit commits again", set_lock<false>);
+  add_with_name("resume-expiry", "Let the keys of a restored or cloned tenant expire",
+                resume_expiry);
   CLI::App& status =
       add_with_name("status", "Show a tenant's latency, conflicts, throttling and quota use",
                     print_tenant_status);

@@ -58,6 +58,9 @@ std::vector<std::string> list_throttling_reasons(const TenantInfo& tenant,
                                                  const TenantSample& sample) {
   std::vector<std::string> reasons = sample.throttling_reasons;
   if (tenant.is_read_only()) reasons.emplace_back("the tenant is locked; no commit succeeds");
+  if (tenant.expiry == ExpiryState::suspended) {
+    reasons.emplace_back("no key expires until `cirruskv tenant resume-expiry`");
+  }
   for (const auto& [name, operations] :
        {std::pair("reads", &sample.reads), {"commits", &sample.commits}}) {
     if (operations->throttled_count > 0) {

@@ -4,6 +4,7 @@
 #include "base/checksum.h"
 #include "client/reads/feed_reads.h"
 #include "client/reads/reads.h"
+#include "client/reads/time_to_live_read.h"
 #include "client/watch_state.h"
 #include "protocol/feed_rows.h"
 
@@ -276,6 +277,22 @@ Task<Result<std::vector<TenantInfo>>> Transaction::list_tenants(KeyRange names,
 
 void Transaction::add_mutation(const MutationView& mutation) {
   if (check_usable().is_ok()) attempt_->add_mutation(mutation);
+}
+
+void Transaction::set_expiry(const Expiry& expiry) {
+  if (!check_usable().is_ok()) return;
+  attempt_->record_write_failure(check_expiry(expiry));
+  attempt_->get_writes().set_expiry(expiry);
+}
+
+Task<Result<std::optional<Duration>>> Transaction::get_time_to_live(Bytes key,
+                                                                    Isolation isolation) {
+  Status key_status = client::check_readable_key(key);
+  return run_read<std::optional<Duration>>(
+      std::move(key_status), [this, key = std::move(key), isolation](Attempt& attempt) mutable {
+        Result<client::KeyWrite> write = find_visible_write(key, isolation, true);
+        return client::read_time_to_live(attempt, std::move(key), std::move(write), isolation);
+      });
 }
 
 void Transaction::set(BytesView key, BytesView value) {

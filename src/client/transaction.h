@@ -12,7 +12,7 @@
 #include "client/read_options.h"
 #include "client/retry_identity.h"
 #include "client/watch.h"
-#include "protocol/mutation.h"
+#include "protocol/set_expiry.h"
 
 namespace cirrus {
 
@@ -106,6 +106,14 @@ class Transaction {
   // tenant.
   Task<Result<std::vector<TenantInfo>>> list_tenants(KeyRange names,
                                                      Isolation isolation = Isolation::serializable);
+
+  // The keys of this attempt's later sets expire `time_to_live` after the commit; 0 ends that. A
+  // set without one removes the key's deadline, and an atomic operation keeps it.
+  void set_time_to_live(Duration time_to_live) { set_expiry({time_to_live}); }
+  void set_expiry(const Expiry& expiry);
+  // Returns the time until the key's deadline, or nothing if it has none. Conflicts as get() does.
+  Task<Result<std::optional<Duration>>> get_time_to_live(
+      Bytes key, Isolation isolation = Isolation::serializable);
 
   void set(BytesView key, BytesView value);
   void clear(BytesView key);

@@ -85,6 +85,7 @@ CIRRUS_METRIC(storage_rejected_reads_total, "Reads refused because too many were
 CIRRUS_METRIC(storage_pending_reads, "Reads that wait for a version, a turn or the disk")
 CIRRUS_METRIC(storage_watches, "Open watches")
 CIRRUS_METRIC(storage_mutations_total, "Applied mutations")
+CIRRUS_METRIC(storage_expired_keys_total, "Keys that this node has cleared at their deadlines")
 CIRRUS_METRIC(storage_persisted_rows_total, "Rows written to the storage engine")
 CIRRUS_METRIC(storage_fetched_bytes_total, "Bytes copied from other teams for shard moves")
 CIRRUS_METRIC(storage_transfer_limit_bytes_per_second, "The current limit on what the node sends and receives for moves and repairs")

@@ -1,6 +1,7 @@
 #include "restore/backup_client.h"
 
 #include "client/database_context.h"
+#include "protocol/expiry_messages.h"
 
 namespace cirrus {
 namespace {
@@ -123,6 +124,12 @@ Task<Status> BackupClient::set_tenant_lock(Bytes name, bool is_read_only) {
         ChangeTenantLockRequest{tenant->id, tenant->lock_change_count + 1});
     if (!reply.has_error(ErrorCode::not_committed)) co_return reply.to_status();
   }
+}
+
+Task<Status> BackupClient::resume_expiry(Bytes name) {
+  const Result<TenantInfo> tenant = co_await find_tenant(std::move(name));
+  CIRRUS_CO_RETURN_IF_ERROR(tenant);
+  co_return (co_await call_distributor(ResumeExpiryRequest{tenant->id})).to_status();
 }
 
 Task<Status> BackupClient::purge_tenants(std::vector<Bytes> names) {

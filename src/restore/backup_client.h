@@ -34,6 +34,7 @@ class BackupClient {
   Task<Result<TenantInfo>> find_tenant(Bytes name);
   // No commit to the tenant has a version above that of a lock.
   Task<Status> set_tenant_lock(Bytes name, bool is_read_only);
+  Task<Status> resume_expiry(Bytes name);
   // Deletes the tenants with their rows, all or none.
   Task<Status> purge_tenants(std::vector<Bytes> names);
 

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "protocol/prefix_range.h"
+#include "protocol/stored_value.h"
 #include "restore/staging.h"
 #include "runtime/combinators.h"
 
@@ -95,7 +96,9 @@ class ForeignImport {
                                escape_bytes(key));
         }
         digest = compute_checksum(value, compute_checksum(key, digest));
-        if (target != nullptr) rows.push_back({key.substr(stripped_size), value});
+        if (target != nullptr) {
+          rows.push_back({key.substr(stripped_size), StoredValue{value}.encode()});
+        }
         last_key = key;
       }
       if (target != nullptr) {

@@ -2,6 +2,7 @@
 
 #include "protocol/backup_messages.h"
 #include "protocol/feed_rows.h"
+#include "protocol/stored_value.h"
 #include "restore/batch_markers.h"
 
 namespace cirrus::restore {
@@ -23,7 +24,9 @@ Task<Status> add_mutations(Transaction& transaction, const MutationList& mutatio
       transaction.apply_atomic(MutationType::set_versionstamped_value, key,
                                Bytes(kVersionstampBytes + sizeof(uint32_t), '\0'));
     } else if (type == MutationType::set) {
-      transaction.set(key, value);
+      const StoredValue stored = StoredValue::decode(value);
+      transaction.set_expiry({.deadline = stored.deadline});
+      transaction.set(key, stored.value);
     } else if (type == MutationType::clear) {
       transaction.clear(key);
     } else if (type == MutationType::clear_range) {

@@ -38,14 +38,19 @@ std::unique_ptr<Workload> make_small_workload(traffic::CatalogEntry entry, uint6
     options.max_subscriber_pause = 10s;
     options.scan_row_count = 1U << random.draw_between(0, 8);
   }
+  if (options.data_model == traffic::DataModel::expiry) {
+    options.key_count = random.draw_between(1, 12);
+    options.max_time_to_live = 250ms * (1 << random.draw_between(0, 6));
+    options.read_fraction = 0.5;
+  }
   return std::make_unique<traffic::TrafficWorkload>(options, load);
 }
 
 }  // namespace
 
 std::vector<std::string_view> get_workload_names() {
-  return {"random-operations", "tenant-mix", "hot-range",          "queue",      "list-append",
-          "wide-clear",        "watches",    "expensive-requests", "change-feed"};
+  return {"random-operations", "tenant-mix", "hot-range",          "queue",       "list-append",
+          "wide-clear",        "watches",    "expensive-requests", "change-feed", "expiry"};
 }
 
 Result<std::unique_ptr<Workload>> make_workload(std::string_view name, uint64_t seed) {

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import fdb
 import pytest
 from config_registry import ConfigRegistry, StaleRevisionError
-from harness import REPOSITORY, LocalCluster
+from harness import REPOSITORY, LocalCluster, wait_until
 from partitioned_queue import PartitionedQueue
 from session_cache import SessionCache
 from task_queue import TaskQueue
@@ -85,19 +85,19 @@ def test_partitioned_queue_delivers_each_unordered_item_once_to_many_consumers(t
 
 
 def test_sessions_expire_unless_renewed(tenant):
-    now = 0
-    cache = SessionCache(lifetime_seconds=10, get_time=lambda: now)
-    cache.put_session(tenant, "idle", b"1")
-    cache.put_session(tenant, "active", b"2")
-    now = 8
-    cache.put_session(tenant, "active", b"3")
-    assert cache.get_session(tenant, "idle") == b"1"
-    now = 12
-    assert cache.get_session(tenant, "idle") is None
-    assert cache.remove_expired_sessions(tenant) == 1
+    cache = SessionCache(lifetime_seconds=1)
+    transaction = tenant.create_transaction()
+    cache.put_session(transaction, "idle", b"1")
+    cache.put_session(transaction, "active", b"2")
+    SessionCache(lifetime_seconds=3600).put_session(transaction, "active", b"3")
+    transaction[b"permanent"] = b"4"
+    assert cache.get_session(transaction, "idle") == b"1"
+    transaction.commit().wait()
+    wait_until(lambda: cache.get_session(tenant, "idle") is None, "the expiry of a session")
     assert cache.get_session(tenant, "active") == b"3"
+    assert 3400 < cache.get_remaining_seconds(tenant, "active") < 3600
     cache.delete_session(tenant, "active")
-    assert tenant[:] == []
+    assert [tuple(row) for row in tenant[:]] == [(b"permanent", b"4")]
 
 
 def test_config_update_wakes_a_reader_and_refuses_a_stale_revision(tenant):

@@ -59,6 +59,14 @@ def test_change_feed_passes_its_checks_through_the_loss_of_a_node(cluster):
     assert finish_bench(bench)["latency_ms"]["delivery"]["p50"] > 0
 
 
+def test_expiry_passes_its_checks_through_the_loss_of_a_node(cluster):
+    bench = start_long_run(cluster, ("--workload", "expiry", "--clients", 50, "--ttl-ms", 1000))
+    cluster.kill_nodes(cluster.find_nodes("commit_proxy")[0], cluster.find_nodes("storage")[0])
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert finish_bench(bench)["latency_ms"]["expiry_lag"]["p50"] > 0
+
+
 def test_expensive_requests_have_the_expected_results(small_cluster):
     # Each client starts with another request, and the run ends only after all have finished.
     sizes = ("--keys", 8000, "--value-bytes", 10000, "--scan-rows", 1000, "--clients", 14)

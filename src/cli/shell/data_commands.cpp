@@ -59,8 +59,20 @@ Task<Result<std::string>> get_reverse_range(Transaction& transaction, Arguments 
 }
 
 Task<Result<std::string>> set_value(Transaction& transaction, Arguments arguments) {
+  const Result<Duration> time_to_live =
+      arguments.size() == 3 ? parse_time_to_live(arguments[2]) : Duration::zero();
+  CIRRUS_CO_RETURN_IF_ERROR(time_to_live);
+  transaction.set_time_to_live(*time_to_live);
   transaction.set(arguments[0], arguments[1]);
   co_return "";
+}
+
+Task<Result<std::string>> get_time_to_live(Transaction& transaction, Arguments arguments) {
+  const Result<std::optional<Duration>> time_to_live =
+      co_await transaction.get_time_to_live(arguments[0]);
+  CIRRUS_CO_RETURN_IF_ERROR(time_to_live);
+  co_return time_to_live->has_value() ? fmt::format("{}\n", **time_to_live / 1ms)
+                                      : "# no deadline\n";
 }
 
 Task<Result<std::string>> add_number(Transaction& transaction, Arguments arguments) {

@@ -15,6 +15,8 @@ Task<Result<std::string>> get_range(Transaction& transaction, std::span<const By
 Task<Result<std::string>> get_reverse_range(Transaction& transaction,
                                             std::span<const Bytes> arguments);
 Task<Result<std::string>> set_value(Transaction& transaction, std::span<const Bytes> arguments);
+Task<Result<std::string>> get_time_to_live(Transaction& transaction,
+                                           std::span<const Bytes> arguments);
 Task<Result<std::string>> add_number(Transaction& transaction, std::span<const Bytes> arguments);
 Task<Result<std::string>> clear_key(Transaction& transaction, std::span<const Bytes> arguments);
 Task<Result<std::string>> clear_range(Transaction& transaction, std::span<const Bytes> arguments);

@@ -1,5 +1,6 @@
 #include "client/c_api/transaction_handle.h"
 
+#include "client/c_api/expiry_keys.h"
 #include "client/c_api/feed_keys.h"
 #include "client/c_api/option_values.h"
 
@@ -109,7 +110,9 @@ void FDB_transaction::add_mutation(const MutationView& mutation) {
   const auto& [type, key, value] = mutation;
   if (key.starts_with(kSpecialKeyPrefix) && (type != MutationType::clear_range || key <= value)) {
     if (!transaction_->check_usable().is_ok()) return;
-    const Status status = attempt_.special_keys.add_mutation(mutation);
+    const Status status = key == kTimeToLiveKey && type == MutationType::set
+                              ? write_time_to_live_key(*transaction_, value)
+                              : attempt_.special_keys.add_mutation(mutation);
     if (!status.is_ok()) transaction_->fail_attempt(status.get_error());
     return;
   }
@@ -140,6 +143,8 @@ void FDB_transaction::apply_atomic(FDBMutationType type, BytesView key, BytesVie
 
 Task<Result<std::optional<Bytes>>> FDB_transaction::get(BytesView key, Isolation isolation) {
   if (key.starts_with(kSpecialKeyPrefix)) {
+    if (key.starts_with(kTimeToLivePrefix))
+      return read_time_to_live_key(*transaction_, Bytes(key), isolation);
     if (key.starts_with(kChangesPrefix))
       return read_change_key(*transaction_, Bytes(key), isolation);
     if (key.starts_with(kChangesHeadPrefix))

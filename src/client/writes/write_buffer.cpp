@@ -1,5 +1,7 @@
 #include "client/writes/write_buffer.h"
 
+#include <ranges>
+
 #include "client/read_options.h"
 
 namespace cirrus::client {
@@ -32,11 +34,19 @@ KeyRangeList merge_ranges(const KeyRangeList& ranges) {
 }
 
 // Drops each mutation of a key that a later mutation sets or clears.
-MutationList remove_overwritten_mutations(const MutationList& list) {
-  std::vector<MutationView> mutations;
-  for (const MutationView& mutation : list) mutations.push_back(mutation);
+void remove_overwritten_mutations(CommitRequest& request) {
+  struct ExpiringMutation : MutationView {
+    Expiry expiry;
+  };
+  const MutationList list = std::exchange(request.mutations, {});
+  const std::vector<ExpirySpan> spans = std::exchange(request.expiry_spans, {});
+  ExpiryCursor expiries(spans);
+  std::vector<ExpiringMutation> mutations;
+  for (const MutationView& mutation : list) {
+    mutations.push_back({mutation, is_set(mutation.type) ? expiries.take_next_expiry() : Expiry()});
+  }
   RangeSet overwritten;
-  std::vector<MutationView> kept;
+  std::vector<ExpiringMutation> kept;
   for (auto mutation = mutations.rbegin(); mutation != mutations.rend(); ++mutation) {
     if (mutation->type == MutationType::clear_range) {
       overwritten.insert(mutation->key, mutation->value);
@@ -48,9 +58,11 @@ MutationList remove_overwritten_mutations(const MutationList& list) {
     }
     kept.push_back(*mutation);
   }
-  MutationList result;
-  std::for_each(kept.rbegin(), kept.rend(), [&](const auto& entry) { result.push_back(entry); });
-  return result;
+  uint32_t set_count = 0;
+  for (const ExpiringMutation& mutation : std::views::reverse(kept)) {
+    request.mutations.push_back(mutation);
+    if (is_set(mutation.type)) append_expiry(request.expiry_spans, set_count++, mutation.expiry);
+  }
 }
 
 }  // namespace
@@ -100,6 +112,7 @@ Status WriteBuffer::add_mutation(MutationView mutation, Version read_version) {
     reserve_maximum_size();
   }
   request_.mutations.push_back(mutation);
+  if (is_set(mutation.type)) append_expiry(request_.expiry_spans, set_count_++, expiry_);
   return {};
 }
 
@@ -189,7 +202,7 @@ Status WriteBuffer::fit_size_limit(size_t limit_bytes) {
   if (get_byte_size() <= limit_bytes && request_.mutations.size() <= kMaxMutationCount) return {};
   merge_read_ranges();
   request_.write_ranges = merge_ranges(request_.write_ranges);
-  request_.mutations = remove_overwritten_mutations(request_.mutations);
+  remove_overwritten_mutations(request_);
   index_ = nullptr;
   indexed_byte_count_ = 0;
   if (get_byte_size() <= limit_bytes) return {};

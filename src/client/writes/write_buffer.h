@@ -30,6 +30,7 @@ class WriteBuffer {
   // Validates and appends. `read_version` is 0 while unknown.
   Status add_mutation(MutationView mutation, Version read_version);
   void skip_next_write_conflict() { is_next_conflict_skipped_ = true; }
+  void set_expiry(const Expiry& expiry) { expiry_ = expiry; }
   void enable_system_key_writes() { writable_end_ = kRelativeKeyEnd; }
 
   // Leaves out the keys whose value `writes` determines. `writes` may be null.
@@ -66,6 +67,8 @@ class WriteBuffer {
   CommitRequest request_;
   BytesView writable_end_ = kUserKeyEnd;
   bool is_next_conflict_skipped_ = false;
+  Expiry expiry_;  // Of the next set.
+  uint32_t set_count_ = 0;
   std::shared_ptr<WriteIndex> index_;
   size_t indexed_byte_count_ = 0;
 };

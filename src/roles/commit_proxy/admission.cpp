@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "protocol/feed_rows.h"
+#include "protocol/stored_value.h"
 #include "roles/commit_proxy/clear_routing.h"
 #include "roles/commit_proxy/feed_writer.h"
 
@@ -51,6 +52,9 @@ Status Admission::check_permission(const CommitRequest& request,
                       "tenant \"{}\" is locked; `cirruskv tenant unlock` permits commits again",
                       escape_bytes(tenant->name));
   }
+  if (!request.expiry_spans.empty() && tenant->expiry == ExpiryState::unused) {
+    return make_resend_error("the tenant's expiry is not enabled yet");
+  }
   CIRRUS_RETURN_IF_ERROR(check_suspension(request));
   if (summary.can_grow) {
     CIRRUS_RETURN_IF_ERROR(check_storage_quota(*tenant, summary));
@@ -59,16 +63,29 @@ Status Admission::check_permission(const CommitRequest& request,
   return check_log_space(request.mutations.get_byte_size());
 }
 
+bool Admission::needs_sweep_conflicts(const CommitRequest& request,
+                                      const RequestSummary& summary) const {
+  if (request.do_mutations_conflict || !summary.can_grow) return false;
+  const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
+  return tenant != nullptr && tenant->expiry != ExpiryState::unused;
+}
+
 Status Admission::admit_transaction(const CommitRequest& request, const RequestSummary& summary) {
   CIRRUS_RETURN_IF_ERROR(check_permission(request, summary));
+  if (!summary.has_sweep_conflicts && needs_sweep_conflicts(request, summary)) {
+    return make_resend_error("the tenant's expiry was enabled while the commit was batched");
+  }
   const size_t previous_logged_bytes = logged_bytes_;
+  const size_t header_bytes =
+      summary.has_value_headers ? request.mutations.size() * kDeadlineHeaderBytes : 0;
+  logged_bytes_ += header_bytes;
   const size_t feed_bytes =
       measure_feed_growth(find_feeds(metadata_, request.tenant), request.mutations).byte_count;
   if (summary.range_clear_count > 0 || feed_bytes > 0) {
     CIRRUS_RETURN_IF_ERROR(reserve_logged_bytes(request, feed_bytes));
   }
-  const size_t byte_count =
-      std::max(request.mutations.get_byte_size(), logged_bytes_ - previous_logged_bytes);
+  const size_t byte_count = std::max(request.mutations.get_byte_size() + header_bytes,
+                                     logged_bytes_ - previous_logged_bytes);
   CIRRUS_RETURN_IF_ERROR(check_log_space(byte_count));
   admitted_bytes_ += byte_count;
   if (summary.can_grow && grant_.is_growth_paused) {

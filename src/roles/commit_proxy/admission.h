@@ -21,6 +21,9 @@ class Admission {
   // Checks the state of the tenant, the teams and the disks.
   Status check_permission(const CommitRequest& request, const RequestSummary& summary) const;
 
+  // Whether a sweep could otherwise clear a key that the transaction has renewed.
+  bool needs_sweep_conflicts(const CommitRequest& request, const RequestSummary& summary) const;
+
   // Also reserves the transaction's space in the batch's record.
   Status admit_transaction(const CommitRequest& request, const RequestSummary& summary);
 

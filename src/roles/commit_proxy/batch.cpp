@@ -37,6 +37,8 @@ Batch::Batch(std::vector<Commit> commits, const Admission& admission,
   submitted_.reserve(commits.size());
   for (Commit& commit : commits) {
     if (admission.check_permission(commit.request, commit.summary).is_ok()) {
+      commit.summary.has_sweep_conflicts =
+          admission.needs_sweep_conflicts(commit.request, commit.summary);
       submission.transactions.push_back(encoder.encode_commit(commit.request, commit.summary));
       submitted_.push_back(std::move(commit));
     } else {
@@ -46,7 +48,8 @@ Batch::Batch(std::vector<Commit> commits, const Admission& admission,
 }
 
 BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
-                                 TenantId outcome_bucket, RecordBuilder& record) {
+                                 TenantId outcome_bucket, UnixTime timestamp,
+                                 RecordBuilder& record) {
   const Version version = event.grant.version;
   const RangeMap<Shard>& shards = admission.get_metadata().get_shards();
   std::vector<Verdict> verdicts(submitted_.size(), Verdict::accepted);
@@ -75,7 +78,11 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
         substitute_versionstamps(request.mutations, make_versionstamp(version, index));
       }
       admission.record_commit(request.tenant, summary);
-      record.add_transaction(shards, request.tenant, request.mutations);
+      if (summary.has_value_headers) {
+        record.add_transaction(shards, request.tenant, encode_stored_values(request, timestamp));
+      } else {
+        record.add_transaction(shards, request.tenant, request.mutations);
+      }
       feeds.add_changes(request.tenant, index, request.mutations);
       Writer(outcomes).write_fixed(OutcomeEntry{request.id.client, request.id.sequence, index});
       decision.answers.push_back({id, CommitReply{version, index}});

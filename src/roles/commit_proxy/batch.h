@@ -48,7 +48,7 @@ class Batch {
   // Adds the accepted commits and their outcome record to `record`.
   // Requires: `admission` has the metadata of the granted version.
   BatchDecision apply_grant(const BatchGrant& event, Admission admission, TenantId outcome_bucket,
-                            RecordBuilder& record);
+                            UnixTime timestamp, RecordBuilder& record);
 
   // Requires: the batch has not been sent to any log.
   void abort(const Error& error, std::vector<Answer>& answers) const;

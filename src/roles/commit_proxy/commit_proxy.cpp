@@ -6,6 +6,7 @@
 
 #include "cluster/status/health_reporter.h"
 #include "roles/commit_proxy/commit_queue.h"
+#include "roles/commit_proxy/expiry_gate.h"
 #include "roles/commit_proxy/growth_checker.h"
 #include "roles/commit_proxy/proxy_state.h"
 #include "roles/commit_proxy/request_reducer.h"
@@ -48,6 +49,8 @@ class CommitProxy final : public Role {
         growth_checker_(context.transport, state_.get_metadata(),
                         layout.roles.sequencer.get_endpoint(),
                         std::bind_front(&RequestReducer::add_transaction, &reducer_)),
+        expiry_gate_(context, state_.get_metadata(),
+                     std::bind_front(&GrowthChecker::add_transaction, &growth_checker_)),
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &CommitProxy::handle_commit);
@@ -79,7 +82,7 @@ class CommitProxy final : public Role {
     if (!queue_.is_dominant(request.tenant)) state_.count_arrival();
     const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
     if (!summary.is_ok()) return responder.fail(summary.get_error());
-    growth_checker_.add_transaction(
+    expiry_gate_.add_transaction(
         std::make_unique<Transaction>(std::move(request), *summary, std::move(responder)));
   }
 
@@ -124,6 +127,7 @@ class CommitProxy final : public Role {
       const Result<SessionUpdate> update = co_await session.read_next();
       if (!update.is_ok()) co_return report_sequencer_failure(update.get_error());
       if (update->is_granting_suspended) last_suspension_time_ = get_time();
+      state_.set_timestamp(expiry_gate_.get_timestamp());
       state_.apply_update(*update, *context_.views.get(), get_time());
       send_output();
       changed_.notify_all();
@@ -248,6 +252,7 @@ class CommitProxy final : public Role {
   RequestReducer reducer_;
   ProxyState state_;
   GrowthChecker growth_checker_;
+  ExpiryGate expiry_gate_;
   std::deque<BatchCharges> open_charges_;  // Of each uncommitted batch, oldest first.
   HashMap<RequestId, OpenCommit> open_commits_;
   RequestId last_request_id_ = 0;

@@ -31,8 +31,12 @@ void CommitQueue::add_transaction(TransactionPointer transaction) {
   const FeedGrowth feed_growth =
       measure_feed_growth(find_feeds(metadata, request.tenant), request.mutations);
   transaction->work_bytes = compute_commit_work(request, metadata.get_shards(), feed_growth);
-  Status quota = meter_.admit_operation(request.tenant,
-                                        request.mutations.get_byte_size() + feed_growth.byte_count);
+  const bool is_exempt =
+      request.is_internal && transaction->responder.get_principal().access == rpc::Access::node;
+  Status quota = is_exempt
+                     ? Status()
+                     : meter_.admit_operation(request.tenant, request.mutations.get_byte_size() +
+                                                                  feed_growth.byte_count);
   if (quota.is_ok() && transaction->summary.can_grow) quota = meter_.check_growth(request.tenant);
   if (!quota.is_ok()) return transaction->responder.fail(quota.get_error());
 

@@ -87,7 +87,7 @@ void ProxyState::apply_batch_grant(const BatchGrant& event, const ClusterView& v
   write_feed_trims(view, version, record);
   BatchDecision decision = batch.apply_grant(
       event, Admission(metadata_, view, event.grant, growth_budget_, quota_tolerance_),
-      get_outcome_bucket(proxy_index_), record);
+      get_outcome_bucket(proxy_index_), timestamp_, record);
   append_record(event.grant, std::move(record));
   for (GroupAppend& append : std::span(output_.appends).last(generation_.log_groups.size())) {
     append.is_awaited = true;

@@ -50,6 +50,8 @@ class ProxyState {
   SubmitBatchMessage submit_batch(std::vector<Commit> commits, size_t work_bytes,
                                   const ClusterView& view, Instant now);
 
+  // The times to live in the next granted batch count from `timestamp`.
+  void set_timestamp(UnixTime timestamp) { timestamp_ = timestamp; }
   void apply_update(const SessionUpdate& update, const ClusterView& view, Instant now);
 
   // Requires: every log has made `version` durable.
@@ -112,6 +114,7 @@ class ProxyState {
   Metadata metadata_;                       // With every delta that the session has delivered.
   std::vector<FeedTrim> feed_trims_;
   VersionGrant last_grant_;
+  UnixTime timestamp_{};
   Version committed_version_;
   Version watched_version_ = 0;
   bool is_session_started_ = false;

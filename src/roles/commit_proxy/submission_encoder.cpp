@@ -1,5 +1,7 @@
 #include "roles/commit_proxy/submission_encoder.h"
 
+#include "protocol/expiry_conflicts.h"
+
 namespace cirrus::commit_proxy {
 
 SubmittedTransaction SubmissionEncoder::encode_commit(const CommitRequest& request,
@@ -14,6 +16,7 @@ SubmittedTransaction SubmissionEncoder::encode_commit(const CommitRequest& reque
       Writer(versionstamped_keys_).write_bytes(mutation.key);
     }
   }
+  if (summary.has_sweep_conflicts) add_sweep_conflicts(request.mutations);
   const ConflictRanges ranges{
       .tenant = request.tenant,
       .read_version = request.read_version,
@@ -23,6 +26,19 @@ SubmittedTransaction SubmissionEncoder::encode_commit(const CommitRequest& reque
       .conflict_count = request.conflict_count,
       .has_unlisted_writes = !request.do_mutations_conflict && !request.mutations.empty()};
   return {ranges, request.expiry_version, versionstamped_keys_};
+}
+
+// A clear needs none: a sweep that follows it only clears the key again.
+void SubmissionEncoder::add_sweep_conflicts(const MutationList& mutations) {
+  constexpr size_t kMaxKeyCount = 1024;
+  if (mutations.size() > kMaxKeyCount) {
+    const KeyRange all_keys = get_sweep_conflict_range();
+    return writes_.push_back({all_keys.begin, all_keys.end});
+  }
+  for (const MutationView& mutation : mutations) {
+    if (!can_grow(mutation.type)) continue;
+    add_write({MutationType::set, make_sweep_conflict_key(mutation.key), {}});
+  }
 }
 
 void SubmissionEncoder::add_write(const MutationView& mutation) {

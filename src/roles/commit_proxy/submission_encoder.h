@@ -12,6 +12,7 @@ class SubmissionEncoder {
   SubmittedTransaction encode_commit(const CommitRequest& request, const RequestSummary& summary);
 
  private:
+  void add_sweep_conflicts(const MutationList& mutations);
   void add_write(const MutationView& mutation);
 
   KeyRangeList writes_;

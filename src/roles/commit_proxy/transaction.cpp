@@ -1,5 +1,7 @@
 #include "roles/commit_proxy/transaction.h"
 
+#include "protocol/stored_value.h"
+
 namespace cirrus::commit_proxy {
 
 namespace {
@@ -68,6 +70,12 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
                                      kMaxConflictRangeCount));
   CIRRUS_RETURN_IF_ERROR(check_tenant_map_reads(request.tenant_map_read_names, principal));
   RequestSummary summary;
+  CIRRUS_RETURN_IF_ERROR(
+      check_count("expiry spans", request.expiry_spans.size(), request.mutations.size()));
+  for (const ExpirySpan& span : request.expiry_spans) {
+    CIRRUS_RETURN_IF_ERROR(check_expiry(span.expiry));
+  }
+  summary.has_value_headers = !request.expiry_spans.empty();
   size_t content_bytes = 0;
   CIRRUS_RETURN_IF_ERROR(check_ranges(request.read_ranges, content_bytes));
   CIRRUS_RETURN_IF_ERROR(check_ranges(request.write_ranges, content_bytes));
@@ -78,6 +86,8 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
     summary.has_versionstamps |= is_versionstamped(mutation.type);
     if (mutation.type == MutationType::clear_range) ++summary.range_clear_count;
     if (mutation.type == MutationType::set_versionstamped_key) ++summary.versionstamped_key_count;
+    summary.has_value_headers |= mutation.value.starts_with(kDeadlineMarker) ||
+                                 mutation.type == MutationType::set_versionstamped_value;
     summary.can_grow |= can_grow(mutation.type);
   }
   if (content_bytes > kMaxTransactionBytes) {
@@ -102,6 +112,25 @@ void substitute_versionstamps(MutationList& mutations, BytesView versionstamp) {
       mutations.push_back(mutation);
     }
   }
+}
+
+MutationList encode_stored_values(const CommitRequest& request, UnixTime commit_timestamp) {
+  MutationList mutations;
+  mutations.reserve_bytes(request.mutations.get_byte_size() +
+                          request.mutations.size() * (kDeadlineHeaderBytes + 1));
+  ExpiryCursor expiries(request.expiry_spans);
+  for (const MutationView& mutation : request.mutations) {
+    if (mutation.type != MutationType::set) {
+      mutations.push_back(mutation);
+      continue;
+    }
+    auto [time_to_live, deadline] = expiries.take_next_expiry();
+    if (time_to_live != 0s) deadline = commit_timestamp + time_to_live;
+    if (mutation.key >= kUserKeyEnd) deadline = kNoDeadline;
+    mutations.push_back(
+        {mutation.type, mutation.key, StoredValue{mutation.value, deadline}.encode()});
+  }
+  return mutations;
 }
 
 Error make_expiry_error(const CommitRequest& request, Version version) {

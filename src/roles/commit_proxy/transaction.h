@@ -23,6 +23,10 @@ struct RequestSummary {
   bool are_versionstamped_keys_listed = false;
   // Whether the client sent no read conflict range, so that any is the GrowthChecker's.
   bool has_only_added_reads = false;
+  // Whether the value of some set may differ from its stored form.
+  bool has_value_headers = false;
+  // Whether the submission has the write conflicts of protocol/expiry_conflicts.h.
+  bool has_sweep_conflicts = false;
   std::optional<CheckedGrowth> growth;  // Set if the tenant was over its storage quota on arrival.
 };
 
@@ -49,6 +53,10 @@ using TransactionPointer = std::unique_ptr<Transaction>;
 
 // Turns each versionstamped mutation into a `set`.
 void substitute_versionstamps(MutationList& mutations, BytesView versionstamp);
+
+// Returns the mutations of `request` with their values in the stored form.
+// Requires: the versionstamps have been substituted.
+MutationList encode_stored_values(const CommitRequest& request, UnixTime commit_timestamp);
 
 // Clients of every release resend a commit on `tenant_locked`, and do not count it as a proxy
 // failure.

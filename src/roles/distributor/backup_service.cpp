@@ -29,6 +29,8 @@ void BackupService::add_handlers(rpc::Service& service) {
   audited_handlers_.add_handler(service, this, &BackupService::handle_change_lock, describer);
   audited_handlers_.add_handler(service, this, &BackupService::handle_purge_tenants, describer);
   audited_handlers_.add_handler(service, this, &BackupService::handle_begin_restore, describer);
+  service.add_handler(this, &BackupService::handle_enable_expiry);
+  audited_handlers_.add_handler(service, this, &BackupService::handle_resume_expiry, describer);
   service.add_handler(this, &BackupService::handle_renew_restore);
   audited_handlers_.add_handler(service, this, &BackupService::handle_publish_restore, describer);
   audited_handlers_.add_handler(service, this, &BackupService::handle_abort_restore, describer);
@@ -94,6 +96,18 @@ Task<Result<backup::TenantCopyStep>> BackupService::handle_copy_tenant(
 Task<Result<rpc::Empty>> BackupService::handle_change_lock(ChangeTenantLockRequest request) {
   co_return co_await commit_edit(
       [&](const Metadata& metadata) { return plan_lock_change(metadata, request); });
+}
+
+Task<Result<rpc::Empty>> BackupService::handle_enable_expiry(EnableExpiryRequest request) {
+  co_return co_await commit_edit([&](const Metadata& metadata) {
+    return plan_expiry_change(metadata, request.tenant, ExpiryState::unused);
+  });
+}
+
+Task<Result<rpc::Empty>> BackupService::handle_resume_expiry(ResumeExpiryRequest request) {
+  co_return co_await commit_edit([&](const Metadata& metadata) {
+    return plan_expiry_change(metadata, request.tenant, ExpiryState::suspended);
+  });
 }
 
 Task<Result<rpc::Empty>> BackupService::handle_purge_tenants(PurgeTenantsRequest request) {

@@ -5,13 +5,14 @@
 #include "backup/tenant_copy_messages.h"
 #include "cluster/audit/audit_log.h"
 #include "protocol/backup_messages.h"
+#include "protocol/expiry_messages.h"
 #include "protocol/tenant_sample_messages.h"
 #include "roles/distributor/metadata_editor.h"
 #include "rpc/service.h"
 
 namespace cirrus::distributor {
 
-// Serves the requests of BackupClient.
+// Serves the requests of BackupClient, and the changes of a tenant's ExpiryState.
 class BackupService {
  public:
   BackupService(RoleContext context, MetadataEditor& editor);
@@ -25,6 +26,8 @@ class BackupService {
   Task<Result<rpc::Empty>> handle_relay_configuration(RelayConfigurationRequest relay);
   Task<Result<backup::TenantCopyStep>> handle_copy_tenant(backup::CopyTenantRequest request);
   Task<Result<rpc::Empty>> handle_change_lock(ChangeTenantLockRequest request);
+  Task<Result<rpc::Empty>> handle_enable_expiry(EnableExpiryRequest request);
+  Task<Result<rpc::Empty>> handle_resume_expiry(ResumeExpiryRequest request);
   Task<Result<rpc::Empty>> handle_purge_tenants(PurgeTenantsRequest request);
   Task<Result<BeginRestoreReply>> handle_begin_restore(BeginRestoreRequest request);
   Result<rpc::Empty> handle_renew_restore(const RenewRestoreRequest& request);

@@ -62,6 +62,10 @@ ChangeDescriptions ChangeDescriber::operator()(const ChangeTenantLockRequest& re
                       name_tenant(request.tenant))};
 }
 
+ChangeDescriptions ChangeDescriber::operator()(const ResumeExpiryRequest& request) const {
+  return {fmt::format("resume expiry of tenant {}", name_tenant(request.tenant))};
+}
+
 ChangeDescriptions ChangeDescriber::operator()(const PurgeTenantsRequest& request) const {
   ChangeDescriptions changes;
   add_phrases("force deletion of tenant", request.tenants,

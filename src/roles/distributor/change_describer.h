@@ -3,6 +3,7 @@
 #include "backup/tenant_copy_messages.h"
 #include "cluster/audit/audit_log.h"
 #include "protocol/backup_messages.h"
+#include "protocol/expiry_messages.h"
 #include "protocol/feed_messages.h"
 
 namespace cirrus::distributor {
@@ -16,6 +17,7 @@ class ChangeDescriber {
   ChangeDescriptions operator()(const SetTenantQuotaRequest& request) const;
   ChangeDescriptions operator()(const ChangeFeedRequest& request) const;
   ChangeDescriptions operator()(const ChangeTenantLockRequest& request) const;
+  ChangeDescriptions operator()(const ResumeExpiryRequest& request) const;
   ChangeDescriptions operator()(const PurgeTenantsRequest& request) const;
   ChangeDescriptions operator()(const RelayConfigurationRequest& relay) const;
   ChangeDescriptions operator()(const backup::CopyTenantRequest& request) const;

@@ -63,7 +63,8 @@ Result<Changes> plan_restore_publication(const Metadata& metadata,
                                     .name = name,
                                     .quota = quota,
                                     .lock_change_count = is_read_only ? 1U : 0U,
-                                    .feeds = *feeds}});
+                                    .feeds = *feeds,
+                                    .expiry = tenant->expiry}});
   }
   return changes;
 }

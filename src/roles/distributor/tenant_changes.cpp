@@ -127,6 +127,18 @@ Result<Changes> plan_lock_change(const Metadata& metadata, const ChangeTenantLoc
                     request.lock_change_count, tenant->lock_change_count);
 }
 
+Result<Changes> plan_expiry_change(const Metadata& metadata, TenantId id, ExpiryState state) {
+  const TenantInfo* tenant = metadata.find_tenant(id);
+  if (tenant == nullptr) {
+    return make_error(ErrorCode::tenant_not_found, "tenant {:016x} has been deleted", id);
+  }
+  if (tenant->expiry != state) return Changes{};
+  PutTenant change{*tenant};
+  change.tenant.expiry =
+      is_staging_name(tenant->name) ? ExpiryState::suspended : ExpiryState::active;
+  return Changes{std::move(change)};
+}
+
 Result<Changes> plan_tenant_purge(const Metadata& metadata, const PurgeTenantsRequest& request) {
   if (request.tenants.size() > PurgeTenantsRequest::kMaxTenantCount) {
     return make_error(ErrorCode::invalid_argument, "the request has {} tenants; the limit is {}",

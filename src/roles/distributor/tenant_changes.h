@@ -20,6 +20,8 @@ Changes plan_tenant_locks(const Metadata& metadata, const std::vector<TenantId>&
                           bool is_locked);
 
 Result<Changes> plan_lock_change(const Metadata& metadata, const ChangeTenantLockRequest& request);
+// Ends the tenant's ExpiryState `state`, if it has that one.
+Result<Changes> plan_expiry_change(const Metadata& metadata, TenantId id, ExpiryState state);
 Result<Changes> plan_tenant_purge(const Metadata& metadata, const PurgeTenantsRequest& request);
 
 }  // namespace cirrus::distributor

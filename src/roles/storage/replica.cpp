@@ -95,6 +95,7 @@ std::vector<Metric> Replica::get_metrics() const {
       make_metric("rejected_reads_total", read_service_.get_rejected_read_count()),
       make_metric("mutations_total", applier_.get_mutation_count()),
       make_metric("persisted_rows_total", persister_.get_persisted_row_count()),
+      make_metric("expired_keys_total", sweeper_.get_expired_key_count()),
       make_metric("fetched_bytes_total", fetcher_.get_fetched_bytes()),
       make_metric("transfer_limit_bytes_per_second", state_.transfers.get_bytes_per_second()),
       make_metric("pending_reads", read_service_.get_pending_read_count()),

@@ -3,6 +3,7 @@
 #include "protocol/log_space_messages.h"
 #include "protocol/salvage_messages.h"
 #include "roles/storage/conversion/converter.h"
+#include "roles/storage/expiry/expiry_sweeper.h"
 #include "roles/storage/persistence/engine_maintenance.h"
 #include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/persistence/persister.h"
@@ -59,6 +60,7 @@ class Replica {
   ShardService shard_service_{state_, reader_};
   CheckpointSender checkpoint_sender_{state_};
   ReadService read_service_{state_, reader_};
+  ExpirySweeper sweeper_{state_, reader_};
   TaskGroup tasks_;
   rpc::Service service_;
 };

@@ -2,7 +2,8 @@
 
 #include <memory>
 
-#include "cluster/role.h"
+#include "cluster/cluster_clock.h"
+#include "roles/storage/expiry/deadline_index.h"
 #include "roles/storage/reads/traffic_sampler.h"
 #include "roles/storage/reads/watch_index.h"
 #include "roles/storage/replica_termination.h"
@@ -40,6 +41,8 @@ struct ReplicaState {
   RowTable rows;
   MemoryManager memory{rows, options};
   WatchIndex watches;
+  DeadlineIndex deadlines{options.memory_bytes / 32};
+  ClusterClock clock{context};
   TrafficSampler traffic;
   TransferPacer transfers{context, options, team};
   ReplicaTermination termination;

@@ -14,13 +14,14 @@ struct NamedHistogram {
   traffic::LatencyHistogram LoadStatistics::* histogram;
 };
 
-constexpr std::array<NamedHistogram, 6> kHistograms = {{
+constexpr std::array<NamedHistogram, 7> kHistograms = {{
     {"read_only", &LoadStatistics::read_only_latency},
     {"writing", &LoadStatistics::writing_latency},
     {"read_version", &LoadStatistics::read_version_latency},
     {"read", &LoadStatistics::read_latency},
     {"commit", &LoadStatistics::commit_latency},
     {"delivery", &LoadStatistics::delivery_latency},
+    {"expiry_lag", &LoadStatistics::expiry_lag},
 }};
 
 // Rounds to three decimals; a zero denominator gives 0.

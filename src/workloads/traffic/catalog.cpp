@@ -1,6 +1,7 @@
 #include "workloads/traffic/catalog.h"
 
 #include "workloads/expensive_requests/expensive_traffic.h"
+#include "workloads/traffic/expiry_traffic.h"
 #include "workloads/traffic/feed_traffic.h"
 #include "workloads/traffic/list_append_traffic.h"
 #include "workloads/traffic/own_writes_traffic.h"
@@ -29,6 +30,9 @@ std::vector<CatalogEntry> get_catalog() {
       {"change-feed", "One writer and 1,000 subscribers of one change feed", 1001,
        {.data_model = DataModel::change_feed, .dataset = "change-feed", .value_bytes = 100,
         .scan_row_count = 1'000}},
+      {"expiry", "Blind renewals of sessions with a time to live", 1024,
+       {.data_model = DataModel::expiry, .dataset = "expiry", .key_count = 200,
+        .value_bytes = 230}},
       {"point-read", "One read of the tenant-mix data", 512, {.mix = {{{read_session, 1}}}}},
       {"range-read", "A range of 50 keys of the tenant-mix data", 256,
        {.mix = {{{scan_sessions, 1}}}}},
@@ -85,6 +89,7 @@ std::unique_ptr<Traffic> make_traffic(const TrafficOptions& options) {
   if (options.data_model == DataModel::own_writes) return make_own_writes_traffic(options);
   if (options.data_model == DataModel::expensive_requests) return make_expensive_traffic(options);
   if (options.data_model == DataModel::change_feed) return make_feed_traffic(options);
+  if (options.data_model == DataModel::expiry) return make_expiry_traffic(options);
   return make_table_traffic(options);
 }
 

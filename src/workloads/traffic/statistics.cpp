@@ -51,10 +51,10 @@ void LoadStatistics::add(const LoadStatistics& other, int64_t factor) {
         &LoadStatistics::attempt_count, &LoadStatistics::unknown_outcome_count}) {
     (this->*count).add(factor * (other.*count).get());
   }
-  for (const auto histogram :
-       {&LoadStatistics::read_only_latency, &LoadStatistics::writing_latency,
-        &LoadStatistics::read_version_latency, &LoadStatistics::read_latency,
-        &LoadStatistics::commit_latency, &LoadStatistics::delivery_latency}) {
+  for (const auto histogram : {&LoadStatistics::read_only_latency, &LoadStatistics::writing_latency,
+                               &LoadStatistics::read_version_latency, &LoadStatistics::read_latency,
+                               &LoadStatistics::commit_latency, &LoadStatistics::delivery_latency,
+                               &LoadStatistics::expiry_lag}) {
     (this->*histogram).add(other.*histogram, factor);
   }
 }

@@ -64,6 +64,8 @@ struct alignas(64) LoadStatistics {
   LatencyHistogram commit_latency;
   // From the start of a writer's commit until a subscriber has its changes.
   LatencyHistogram delivery_latency;
+  // From a key's earliest possible deadline until a read has found it absent.
+  LatencyHistogram expiry_lag;
 
   int64_t get_commit_count() const {
     return read_only_commit_count.get() + write_commit_count.get();

@@ -14,6 +14,7 @@ enum class DataModel : uint8_t {
   list_append,
   own_writes,
   expensive_requests,
+  expiry,
   change_feed
 };
 
@@ -69,6 +70,11 @@ struct TrafficOptions {
   double commits_per_writer_second = 10;
   Duration feed_retention = 1h;
   Duration max_subscriber_pause{};  // Some subscribers pause, and so fall behind the retention.
+
+  // Of expiry, where `key_count` is that of one client. Each write draws a time to live from half
+  // of this one to all of it; with 0, no key expires.
+  Duration max_time_to_live = 10s;
+  double read_fraction = 0.05;
 
   // Bounds one read of the loading and the audit, which must fit in the read window.
   uint32_t max_chunk_key_count = 2000;

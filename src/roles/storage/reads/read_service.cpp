@@ -12,8 +12,13 @@ constexpr size_t kFullReplyCount = 32;
 
 constexpr size_t kMaxSplitKeyCount = 10'000;
 
+OptionalValue decode_value(OptionalValue stored_value) {
+  if (!stored_value.has_value()) return std::nullopt;
+  return StoredValue::decode(*stored_value).value;
+}
+
 // A watch compares hashes, so that its memory does not depend on the size of its value.
-std::optional<uint64_t> hash_value(const std::optional<Bytes>& value, uint64_t seed) {
+std::optional<uint64_t> hash_value(OptionalValue value, uint64_t seed) {
   return value.has_value() ? std::optional(compute_checksum(*value, seed)) : std::nullopt;
 }
 
@@ -44,7 +49,7 @@ bool authorize(TenantId tenant, rpc::ReplyHandle& handle) {
 
 auto append_rows_to(GetRangeReply& reply) {
   return [&reply](BytesView key, BytesView value) {
-    reply.rows.push_back({get_relative_key(key), value});
+    reply.rows.push_back({get_relative_key(key), StoredValue::decode(value).value});
     return true;
   };
 }
@@ -65,6 +70,7 @@ ReadService::ReadService(ReplicaState& state, RowReader& reader)
 void ReadService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ReadService::handle_get_value);
   service.add_handler(this, &ReadService::handle_get_range);
+  service.add_handler(this, &ReadService::handle_get_time_to_live);
   service.add_handler(this, &ReadService::handle_find_outcome);
   service.add_handler(this, &ReadService::handle_estimate_size);
   service.add_handler(this, &ReadService::handle_watch);
@@ -191,7 +197,7 @@ bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& 
   }
   const KnownValue value = reader_.find_in_memory(key, context.version);
   if (!value.has_value()) return false;
-  value_reply_.value = *value;
+  value_reply_.value = decode_value(*value);
   value_reply_.version = context.version;
   responder.reply(value_reply_);
   record_read(key, 1, value->value_or(BytesView()).size());
@@ -279,6 +285,34 @@ void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
   reply.version = scan.point.version;
   responder.reply(reply);
   record_read(scan.range.begin, reply.rows.size(), reply.rows.get_byte_size());
+}
+
+Task<> ReadService::handle_get_time_to_live(GetTimeToLiveRequest request,
+                                            rpc::Responder<GetTimeToLiveReply> responder) {
+  constexpr Duration kClockTimeout = 1s;
+  const ReadContext& context = request.context;
+  if (!authorize(context.tenant, responder) || !accept(check_key(request.key), responder) ||
+      !accept(admit_read(context, responder.get_principal()), responder)) {
+    co_return;
+  }
+  const std::optional<Slot> slot = acquire_read_slot(context.tenant, request.key.size(), responder);
+  if (!slot.has_value()) co_return;
+  const KeyRange range = make_single_key_range(make_absolute_key(context.tenant, request.key));
+  Status status = co_await turns_.wait_for_turn(context.tenant, responder);
+  if (status.is_ok()) status = co_await wait_until_readable(context, range);
+  if (!accept(status, responder)) co_return;
+  const Result<std::optional<Bytes>> value =
+      co_await reader_.get(range.begin, get_read_point(context));
+  if (!accept(value.to_status(), responder)) co_return;
+  const BytesView stored_value = OptionalValue(*value).value_or(BytesView());
+  record_read(range.begin, 1, stored_value.size());
+  const UnixTime deadline = StoredValue::decode(stored_value).deadline;
+  if (deadline == kNoDeadline) co_return responder.reply({});
+  const std::optional<TimeBounds> now = co_await state_.clock.wait_for_time(kClockTimeout);
+  if (!now.has_value()) {
+    co_return responder.fail({ErrorCode::process_behind, "the cluster's time is not known"});
+  }
+  responder.reply({std::max<Duration>(deadline - now->latest, 0s)});
 }
 
 Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
@@ -392,7 +426,7 @@ Task<> ReadService::run_watch(WatchRequest request, rpc::StreamWriter<WatchFired
       const Result<std::optional<Bytes>> value = co_await reader_.get(range.begin, {version});
       status = value.to_status();
       if (value.is_ok() && value->has_value()) turns_.charge_read(tenant, (*value)->size());
-      if (value.is_ok() && hash_value(*value, seed) != watched_hash) {
+      if (value.is_ok() && hash_value(decode_value(*value), seed) != watched_hash) {
         writer.write({version});
         co_return writer.fail({ErrorCode::end_of_stream});
       }

@@ -3,7 +3,7 @@
 #include "cluster/quotas/tenant_meter.h"
 #include "cluster/quotas/tenant_slots.h"
 #include "cluster/status/duration_histogram.h"
-#include "protocol/storage_messages.h"
+#include "protocol/expiry_messages.h"
 #include "roles/storage/reads/size_estimator.h"
 #include "rpc/service.h"
 
@@ -60,6 +60,8 @@ class ReadService {
                           RangeResponder responder, Slot slot);
   void send_rows(const RangeScan& scan, GetRangeReply& reply, RangeResponder& responder);
 
+  Task<> handle_get_time_to_live(GetTimeToLiveRequest request,
+                                 rpc::Responder<GetTimeToLiveReply> responder);
   Task<> handle_find_outcome(FindOutcomeRequest request,
                              rpc::Responder<FindOutcomeReply> responder);
   Task<> handle_estimate_size(EstimateSizeRequest request,

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/expiry_messages.h"
 #include "protocol/moved_row_messages.h"
 #include "protocol/salvage_messages.h"
 #include "protocol/shard_messages.h"
@@ -30,8 +31,8 @@ class RefusingService {
     service_.add_handler(this, &RefusingService::handle_readable_ranges);
     service_.add_handler(this, &RefusingService::handle_continue_rows);
     former_copies.add_handlers(service_);
-    refuse_requests<GetValueRequest, GetRangeRequest, FindOutcomeRequest, EstimateSizeRequest,
-                    WatchRequest, RangeDigestRequest>();
+    refuse_requests<GetValueRequest, GetRangeRequest, GetTimeToLiveRequest, FindOutcomeRequest,
+                    EstimateSizeRequest, WatchRequest, RangeDigestRequest>();
   }
 
  private:

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "protocol/key_space.h"
+#include "protocol/stored_value.h"
 #include "roles/storage/rows/row_table.h"
 
 namespace cirrus::storage {
@@ -99,7 +100,9 @@ bool RowTable::apply_atomic_operation(const MutationView& mutation, Version vers
   }
   const KnownValue value = get_value(previous);
   if (value.has_value()) {
-    write_row(row, cirrus::apply_atomic_operation(mutation.type, *value, mutation.value), version);
+    StoredValueEditor editor{std::optional<Bytes>(*value)};
+    editor.apply_operation(mutation.type, mutation.value);
+    write_row(row, editor.take_stored_value(), version);
   } else {
     add_operand(row, mutation, version, std::numeric_limits<uint16_t>::max());
   }

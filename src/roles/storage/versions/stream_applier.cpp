@@ -300,6 +300,7 @@ bool StreamApplier::apply_mutation(const MutationView& mutation, Version version
   }
   if (mutation.type == MutationType::set) {
     state_.rows.write(mutation.key, mutation.value, version);
+    state_.deadlines.record_set(mutation.key, mutation.value);
   } else if (mutation.type == MutationType::clear || is_range) {
     state_.rows.write(mutation.key, std::nullopt, version);
   } else {
@@ -378,6 +379,7 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
       state_.shards.modify(version).set_owned(range);
       break;
     case TeamControl::Kind::restore_range:
+      state_.deadlines.add_unscanned_range(range);
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
       break;
     case TeamControl::Kind::drop_range:
@@ -553,6 +555,7 @@ Task<std::optional<Version>> StreamApplier::install_pages(std::span<const Fetche
   const Version version = state_.versions.get_applied() + 1;
   state_.rows.invalidate_range(range);
   state_.shards.modify(version).set_copy_state(range, CopyState::complete);
+  state_.deadlines.add_unscanned_range(range);
   record_range_change(range, version);
   const MutationList later_mutations = list_later_mutations(pages);
   co_await apply_mutations(later_mutations.get_encoded(), version);

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+
+#include "cluster/cluster_clock.h"
+#include "roles/commit_proxy/transaction.h"
+
+namespace cirrus::commit_proxy {
+
+// Holds a commit with deadlines until the metadata says that its tenant uses expiry, and the proxy
+// knows the cluster's time. Every other commit passes at once.
+class ExpiryGate {
+ public:
+  using Consumer = std::function<void(TransactionPointer)>;
+
+  // `metadata` is that of the proxy's session.
+  ExpiryGate(const RoleContext& context, const Metadata& metadata, Consumer consume);
+
+  void add_transaction(TransactionPointer transaction);
+
+  // The commit timestamp of a version that is granted now. It is not before the true time. It is 0
+  // until a commit with a time to live has passed.
+  UnixTime get_timestamp() const { return clock_.extrapolate_latest_time().value_or(UnixTime()); }
+
+ private:
+  // Starts what `request` lacks.
+  bool prepare_commit(const CommitRequest& request);
+  Task<> enable_expiry(TenantId tenant);
+  Task<> release_held_transactions();
+
+  RoleContext context_;
+  const Metadata& metadata_;
+  Consumer consume_;
+  ClusterClock clock_;
+  std::deque<TransactionPointer> held_;
+  std::set<TenantId> enabling_tenants_;
+  TaskGroup tasks_;
+};
+
+}  // namespace cirrus::commit_proxy
