@@ -30,6 +30,18 @@ TEST(FairSemaphore, RotatesOverTenantsAndSkipsCancelledWaiters) {
   EXPECT_EQ(order, "aabcaba");
 }
 
+TEST(FairSemaphore, TenantGetsAQuarterOfThePermitsInItsTurn) {
+  Scheduler scheduler;
+  FairSemaphore semaphore(8);
+  std::string order;
+  TaskGroup tasks(scheduler);
+  for (const char tenant : std::string("xxxxxxxxaaaaabccc")) {
+    tasks.spawn(hold_permit_for_one_turn(semaphore, tenant, order));
+  }
+  while (tasks.size() > 0) scheduler.run_turn({});
+  EXPECT_EQ(order, "xxxxxxxxaabccaaca");
+}
+
 Task<> read_one_kibibyte(TurnScheduler& turns, char tenant, std::string& order) {
   if (!turns.can_run(tenant)) co_await turns.wait_for_turn(tenant);
   turns.charge_read(tenant, kKibibyte);
@@ -50,6 +62,21 @@ TEST(TurnScheduler, HeavyTenantGetsOneBudgetPerTurnAndDelaysNoOther) {
   }
   EXPECT_EQ(order, "hhq|qhh|hh|hh|");
   EXPECT_TRUE(turns.can_run('h'));
+}
+
+TEST(TurnScheduler, HeavyTenantsTogetherAddHalfOfTheCostOfManyLightOnes) {
+  Scheduler scheduler;
+  TurnScheduler turns(scheduler, 4);
+  std::string order;
+  TaskGroup tasks(scheduler);
+  for (const char* arrivals : {"AAAAAAAAAAAABBBBBBBBBBBBabcdefghij", "", ""}) {
+    for (const char tenant : std::string(arrivals)) {
+      tasks.spawn(read_one_kibibyte(turns, tenant, order));
+    }
+    scheduler.run_turn({});
+    order += '|';
+  }
+  EXPECT_EQ(order, "AABBabcdefghij|ABABABAB|ABAB|");
 }
 
 TEST(MemoryBudget, LimitsFallAsTheResidentSizeReachesTheMemory) {

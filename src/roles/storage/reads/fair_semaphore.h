@@ -12,6 +12,8 @@
 namespace cirrus::storage {
 
 // A counting semaphore that serves waiting tenants in rotation, and each tenant's waiters in order.
+// A tenant's turn has up to a quarter of the permits. With one permit each, the waiters of a
+// popular tenant would wait for as many rotations over all other tenants.
 class FairSemaphore {
  public:
   // Destroying it releases the permit, or withdraws the request for it.
@@ -38,7 +40,8 @@ class FairSemaphore {
     Condition granted_;
   };
 
-  explicit FairSemaphore(size_t permit_count) : available_count_(permit_count) {}
+  explicit FairSemaphore(size_t permit_count)
+      : available_count_(permit_count), grants_per_turn_(permit_count / 4) {}
 
  private:
   using PermitList = boost::intrusive::list<Permit, boost::intrusive::constant_time_size<false>>;
@@ -59,11 +62,14 @@ class FairSemaphore {
       PermitList& queue = queues_[rotation_.front()];
       if (queue.empty()) {
         queues_.erase(rotation_.front());
+        turn_grant_count_ = 0;
         continue;
       }
       queue.front().is_granted_ = true;
       queue.front().granted_.notify_all();
       queue.pop_front();
+      if (++turn_grant_count_ < grants_per_turn_ && !queue.empty()) return;
+      turn_grant_count_ = 0;
       rotation_.push_back(rotation_.front());
       rotation_.pop_front();
       return;
@@ -72,6 +78,8 @@ class FairSemaphore {
   }
 
   size_t available_count_;
+  size_t grants_per_turn_;
+  size_t turn_grant_count_ = 0;  // Of the first tenant in rotation_.
   HashMap<TenantId, PermitList> queues_;
   std::deque<TenantId> rotation_;  // The keys of queues_.
 };

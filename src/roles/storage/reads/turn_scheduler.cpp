@@ -48,10 +48,24 @@ Task<Status> TurnScheduler::wait_for_turn(TenantId tenant, const rpc::ReplyHandl
   co_return Status();
 }
 
+size_t TurnScheduler::compute_extra_budget() const {
+  size_t light_cost = 0;
+  size_t heavy_count = 0;
+  for (const auto& [tenant, cost] : costs_) {
+    if (cost < turn_budget_) {
+      light_cost += cost;
+    } else {
+      ++heavy_count;
+    }
+  }
+  return (light_cost - std::min(light_cost, turn_budget_)) / 2 / std::max<size_t>(heavy_count, 1);
+}
+
 Task<> TurnScheduler::reset_costs() {
   while (true) {
     while (costs_.empty()) co_await has_costs_.wait();
     co_await wait_for_phase(TurnPhase::flush);
+    extra_budget_ = compute_extra_budget();
     costs_.clear();
   }
 }

@@ -11,6 +11,10 @@ namespace cirrus::storage {
 // Gives each tenant the same budget of read work in each event-loop turn. What exceeds it waits
 // for later turns, so a heavy tenant lengthens a turn by one budget at most, yet may use all the
 // time that others leave idle.
+//
+// If many light tenants make the turns long, a fixed budget would limit a popular tenant to ever
+// fewer reads each second. So the heavy tenants together may add half of what the light ones used
+// in the previous turn, beyond one budget.
 class TurnScheduler {
  public:
   TurnScheduler(Scheduler& scheduler, size_t turn_budget)
@@ -20,7 +24,7 @@ class TurnScheduler {
 
   bool has_budget(TenantId tenant) const {
     const auto position = costs_.find(tenant);
-    return position == costs_.end() || position->second < turn_budget_;
+    return position == costs_.end() || position->second < turn_budget_ + extra_budget_;
   }
 
   // Whether a new read may run now.
@@ -73,10 +77,12 @@ class TurnScheduler {
     costs_[tenant] += cost;
     has_costs_.notify_all();
   }
+  size_t compute_extra_budget() const;
   Task<> reset_costs();
 
   const Scheduler& scheduler_;
   size_t turn_budget_;
+  size_t extra_budget_ = 0;
   HashMap<TenantId, size_t> costs_;  // In the current turn.
   std::map<TenantId, Queue> queues_;
   std::map<uint64_t, Queue> connection_queues_;
