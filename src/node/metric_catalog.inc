@@ -91,6 +91,7 @@ CIRRUS_METRIC(storage_fetched_bytes_total, "Bytes copied from other teams for sh
 CIRRUS_METRIC(storage_transfer_limit_bytes_per_second, "The current limit on what the node sends and receives for moves and repairs")
 CIRRUS_METRIC(storage_unpersisted_bytes, "Memory of the changes that have not reached the storage engine")
 CIRRUS_METRIC(storage_memory_rows, "Rows in memory")
+CIRRUS_METRIC(storage_value_cache_bytes, "The memory of the value cache")
 CIRRUS_METRIC(storage_memory_bytes, "Memory of the rows and their revisions")
 CIRRUS_METRIC(storage_rebuilds_total, "Replacements of the node's copy")
 CIRRUS_METRIC(storage_read_version_wait_seconds, "Time that a read waits until the node has applied its version")

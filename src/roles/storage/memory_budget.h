@@ -24,6 +24,8 @@ class MemoryBudget {
   // A partial eviction leaves the resident size unchanged, and new rows could reuse its blocks. So
   // while that size stays below the ceiling, the interval narrows until the limits are restored.
   void adapt_to_resident_bytes(size_t resident_bytes) {
+    recent_peak_bytes_ -= std::min(recent_peak_bytes_, memory_bytes_ / kPeakDecaySampleCount);
+    recent_peak_bytes_ = std::max(recent_peak_bytes_, resident_bytes);
     const auto memory_bytes = static_cast<double>(memory_bytes_);
     const double ceiling = std::min(0.97 * memory_bytes, static_cast<double>(data_bytes_));
     const double free_fraction = (ceiling - static_cast<double>(resident_bytes)) / memory_bytes;
@@ -46,6 +48,17 @@ class MemoryBudget {
 
   // From the next adaptation on, the row table leaves this much to the engine's indexes.
   void set_index_cache_bytes(size_t byte_count) { index_cache_bytes_ = byte_count; }
+
+  // The value cache takes what the rest of the process has recently left unused, and is no part of
+  // `resident_bytes` above. It returns memory at once, so on a small node it may pass the ceiling.
+  // On a larger one it stays below the resident size at which the heap gives up huge pages.
+  size_t get_max_value_cache_bytes() const { return memory_bytes_ / 2; }
+  size_t get_value_cache_bytes() const {
+    const size_t end_bytes = memory_bytes_ <= kMaxHysteresisMemoryBytes ? memory_bytes_ / 8 * 7
+                                                                        : memory_bytes_ / 20 * 17;
+    return std::min(end_bytes - std::min(end_bytes, recent_peak_bytes_),
+                    get_max_value_cache_bytes());
+  }
 
   size_t get_block_cache_bytes() const { return data_bytes_ / 100 * 2; }
   size_t get_row_table_bytes() const { return usable_bytes_ / 100 * kRowTablePercent; }
@@ -76,6 +89,8 @@ class MemoryBudget {
   static constexpr double kMinIntervalFraction = 0.02;
   static constexpr double kNarrowingFactor =
       0.995;  // 300 adaptations from the maximum to the minimum.
+  // The recent peak falls by 1% of the memory in 6 s.
+  static constexpr size_t kPeakDecaySampleCount = 30'000;
 
   size_t memory_bytes_;
   size_t data_bytes_;
@@ -85,6 +100,7 @@ class MemoryBudget {
   double interval_fraction_ = kMaxIntervalFraction;
   size_t index_cache_bytes_ = 0;
   size_t table_bytes_ = 0;
+  size_t recent_peak_bytes_ = 0;
   LimitHysteresis hysteresis_;
 };
 

@@ -101,6 +101,7 @@ std::vector<Metric> Replica::get_metrics() const {
       make_metric("pending_reads", read_service_.get_pending_read_count()),
       make_metric("watches", read_service_.get_watch_count()),
       make_metric("unpersisted_bytes", state_.rows.get_unpersisted_bytes()),
+      make_metric("value_cache_bytes", state_.rows.get_value_cache().get_memory_bytes()),
       make_metric("memory_rows", state_.rows.get_row_count()),
       make_metric("memory_bytes", state_.rows.get_memory_bytes())};
   read_service_.append_histograms(metrics);

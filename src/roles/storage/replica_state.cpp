@@ -23,7 +23,8 @@ ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions
       versions(stored.marker, options.max_lag_versions),
       shards(stored.marker.version, ShardMap(stored.shards)),
       tenants(stored.tenants),
-      rows(stored.marker.version, context.runtime.get_random().draw_bits()),
+      rows(stored.marker.version, context.runtime.get_random().draw_bits(),
+           MemoryBudget(options.memory_bytes).get_max_value_cache_bytes()),
       traffic(options.traffic_sample_interval, context.runtime.get_random().draw_bits(),
               context.runtime.get_time(), std::bind_front(report_surge, context)) {}
 

@@ -59,6 +59,16 @@ TEST_F(SmallNodeBudget, LimitsReturnAtOnceAfterALongExcess) {
   EXPECT_EQ(run_at_resident_size(150, 1), max_table_bytes_);
 }
 
+TEST_F(SmallNodeBudget, ValueCacheYieldsAtOnceAndGrowsBackSlowly) {
+  EXPECT_EQ(budget_.get_value_cache_bytes(), 44 * kMebibyte);
+  run_at_resident_size(230, 1);
+  EXPECT_EQ(budget_.get_value_cache_bytes(), 0);
+  run_at_resident_size(200, 10 * kSamplesPerSecond);
+  EXPECT_EQ(budget_.get_value_cache_bytes(), 0);
+  run_at_resident_size(200, 90 * kSamplesPerSecond);
+  EXPECT_EQ(budget_.get_value_cache_bytes(), 24 * kMebibyte);
+}
+
 TEST(MemoryBudget, LargeNodeEvictsBeforeTheCeiling) {
   MemoryBudget budget(10'000 * kMebibyte);
   const auto max_table_bytes = static_cast<double>(budget.get_row_table_bytes());

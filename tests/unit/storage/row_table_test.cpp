@@ -54,8 +54,11 @@ void apply_batch(const EngineBatch& batch, RowMap& engine) {
 // copy of the data at that version.
 class RowTableModel {
  public:
-  explicit RowTableModel(uint64_t seed, bool cancels_batches = false)
+  explicit RowTableModel(uint64_t seed, bool cancels_batches = false,
+                         size_t max_value_cache_bytes = 0)
       : random_(seed),
+        cache_random_(~seed),
+        max_value_cache_bytes_(max_value_cache_bytes),
         cancels_batches_(cancels_batches),
         key_count_(uint64_t{4} << random_.draw_below(7)),
         key_prefix_(random_.draw_below(2) * 30, 'k'),
@@ -63,6 +66,7 @@ class RowTableModel {
     for (auto& weight : weights_) weight = random_.draw_between(1, 10);
     for (uint64_t count = 0; count < key_count_; ++count) engine_[draw_key()] = draw_value();
     history_[1] = engine_;
+    resize_value_cache();
   }
 
   void run_step() {
@@ -194,7 +198,15 @@ class RowTableModel {
     }
   }
 
-  void evict() { table_.evict(0, random_.draw_below(weights_[3] * weights_[3] / 2 + 2)); }
+  void evict() {
+    table_.evict(0, random_.draw_below(weights_[3] * weights_[3] / 2 + 2));
+    if (cache_random_.draw_boolean(0.01)) resize_value_cache();
+  }
+
+  void resize_value_cache() {
+    table_.set_value_cache_limits(cache_random_.draw_below(max_value_cache_bytes_ + 1),
+                                  2 * cache_random_.draw_fraction());
+  }
 
   void start_load() {
     if (loads_.size() == 3) return;
@@ -264,6 +276,8 @@ class RowTableModel {
   }
 
   Random random_;
+  Random cache_random_;
+  size_t max_value_cache_bytes_;
   bool cancels_batches_;
   uint64_t key_count_;
   Bytes key_prefix_;
@@ -274,7 +288,7 @@ class RowTableModel {
   Version engine_version_ = 1;
   std::map<Version, RowMap> history_;
   Version committed_version_ = 1;
-  RowTable table_{1, kHashSeed};
+  RowTable table_{1, kHashSeed, max_value_cache_bytes_};
   std::optional<EngineBatch> batch_;
   bool is_batch_written_ = false;
   bool is_expiring_ = false;
@@ -295,6 +309,26 @@ TEST(RowTable, MatchesModelWithCancelledBatches) {
     RowTableModel model(seed, true);
     for (int step = 0; step < 2000; ++step) ASSERT_NO_FATAL_FAILURE(model.run_step());
   }
+}
+
+TEST(RowTable, MatchesModelWithAValueCache) {
+  for (uint64_t seed = 0; seed < 1500; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    RowTableModel model(seed, seed % 4 == 0, 4 * kKibibyte << seed % 5);
+    for (int step = 0; step < 2000; ++step) ASSERT_NO_FATAL_FAILURE(model.run_step());
+  }
+}
+
+TEST(RowTable, InvalidationOfARangeReachesTheValueCache) {
+  RowTable table(1, kHashSeed, kMebibyte);
+  table.set_value_cache_limits(kMebibyte, 1);
+  const size_t empty_row_count = table.get_row_count();
+  for (const char* key : {"a", "c", "e"}) table.cache_value(key, "old", 1);
+  EXPECT_EQ(table.get_row_count(), empty_row_count);
+  table.invalidate_range({"b", "d"});
+  EXPECT_EQ(table.find("a", 1).value(), "old");
+  EXPECT_FALSE(table.find("c", 1).has_value());
+  EXPECT_EQ(table.find("e", 1).value(), "old");
 }
 
 EngineBatch persist_through(RowTable& table, Version version) {

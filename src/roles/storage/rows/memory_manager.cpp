@@ -11,11 +11,24 @@ constexpr uint64_t kMaxSweepCount = Row::kMaxUseCount + 2;
 bool MemoryManager::adapt_to_resident_bytes(size_t resident_bytes) {
   const size_t previous_limit = budget_.get_max_unpersisted_bytes();
   budget_.set_table_bytes(rows_.get_memory_bytes());
-  budget_.adapt_to_resident_bytes(resident_bytes);
+  const size_t cache_bytes = rows_.get_value_cache().get_memory_bytes();
+  budget_.adapt_to_resident_bytes(resident_bytes - std::min(resident_bytes, cache_bytes));
+  adapt_value_cache();
   request_eviction();
   if (budget_.get_max_unpersisted_bytes() == previous_limit) return has_excess_pinned_rows();
   notify_memory_freed();
   return true;
+}
+
+// The two caches divide the keys in proportion to their capacities. A byte of rows counts a quarter,
+// because rows are larger, and also hold the cached ranges.
+void MemoryManager::adapt_value_cache() {
+  const size_t capacity_bytes = budget_.get_value_cache_bytes();
+  const size_t table_bytes = budget_.get_row_table_bytes();
+  const size_t row_bytes = table_bytes - std::min(table_bytes, rows_.get_unpersisted_bytes());
+  const size_t total_bytes = std::max<size_t>(capacity_bytes + row_bytes / 4, 1);
+  rows_.set_value_cache_limits(
+      capacity_bytes, static_cast<double>(capacity_bytes) / static_cast<double>(total_bytes));
 }
 
 Task<> MemoryManager::evict_rows() {

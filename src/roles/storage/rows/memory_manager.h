@@ -51,6 +51,7 @@ class MemoryManager {
   }
 
  private:
+  void adapt_value_cache();
   bool needs_eviction() const { return rows_.get_memory_bytes() > budget_.get_row_table_bytes(); }
   bool has_excess_changes() const {
     return rows_.get_unpersisted_bytes() > budget_.get_max_unpersisted_bytes();

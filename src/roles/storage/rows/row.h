@@ -29,6 +29,9 @@ inline void prefetch_bytes(const void* address, size_t size) {
 
 using OptionalValue = std::optional<BytesView>;
 
+// A key's value, or nothing if it depends on what only the engine knows.
+using KnownValue = std::optional<OptionalValue>;
+
 // A key's value from `version` until the next revision, or the operand of an atomic operation on
 // the value of the older revisions. The bytes follow it in one allocation.
 struct Revision {

@@ -14,6 +14,7 @@
 #include "roles/storage/rows/key_queue.h"
 #include "roles/storage/rows/miss_history.h"
 #include "roles/storage/rows/row_index.h"
+#include "roles/storage/rows/value_cache.h"
 #include "roles/storage/rows/wide_clears.h"
 
 namespace cirrus::storage {
@@ -25,9 +26,6 @@ struct LoadedRows {
   bool is_reverse = false;
   Version engine_version = 0;  // See RowTable::Pin.
 };
-
-// A key's value, or nothing if it depends on what only the engine knows.
-using KnownValue = std::optional<OptionalValue>;
 
 struct ScanResult {
   // Whether the visitor ended the scan.
@@ -46,6 +44,9 @@ struct ScanResult {
 //
 // Every version from get_oldest_version() on is readable. Where memory has no answer, the engine's
 // is correct, because a key that changed after the engine's version is always in memory.
+//
+// A key without a row may be in the value cache. It then has that value at every readable version,
+// because the insertion of a row and a clear of unknown keys both remove the entry.
 //
 // The amortized time and memory of a write are proportional to the size of its mutation.
 class RowTable {
@@ -72,8 +73,9 @@ class RowTable {
     std::multiset<Version>::iterator position_;
   };
 
-  RowTable(Version engine_version, uint64_t hash_seed)
+  RowTable(Version engine_version, uint64_t hash_seed, size_t max_value_cache_bytes = 0)
       : shared_index_(std::make_shared<RowIndex>(hash_seed)),
+        values_(max_value_cache_bytes, hash_seed),
         new_rows_(hash_seed),
         engine_version_(engine_version),
         oldest_version_(engine_version) {}
@@ -162,6 +164,13 @@ class RowTable {
   size_t evict(size_t target_memory_bytes, size_t max_row_count);
   // The number of passes over all rows that evict() has completed.
   uint64_t get_sweep_count() const { return sweep_count_; }
+
+  // Its memory is no part of get_memory_bytes().
+  const ValueCache& get_value_cache() const { return values_; }
+  // See ValueCache::set_limits(). The values of the other keys are cached as rows.
+  void set_value_cache_limits(size_t capacity_bytes, double key_share) {
+    values_.set_limits(capacity_bytes, key_share);
+  }
 
   // The engine has every change through this version, and so has each pending read of it.
   Version get_evictable_version() const;
@@ -274,6 +283,7 @@ class RowTable {
   Iterator skip_deleted_rows_in_reverse(Iterator position, BytesView begin, Version version,
                                         uint64_t step_limit);
 
+  bool has_no_state(BytesView key);
   bool is_evictable(Iterator position) const;
   bool has_pending_clear(const Row& row) const;
   bool is_removable_deletion(Iterator position) const;
@@ -284,6 +294,7 @@ class RowTable {
   // Shared with the batch in flight, which a disk job may read after the table is destroyed.
   std::shared_ptr<RowIndex> shared_index_;
   RowIndex& index_ = *shared_index_;
+  ValueCache values_;
   EmptySpans empty_spans_;
   // The unpersisted rows that were not known to exist before.
   ByteSample new_rows_;

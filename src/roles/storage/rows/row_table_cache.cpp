@@ -6,7 +6,18 @@
 
 namespace cirrus::storage {
 
+// If so, the key has not changed since any pinned state of the engine.
+bool RowTable::has_no_state(BytesView key) {
+  const Row& row = *index_.find_at_or_before(key);
+  return row.get_key() != key && row.gap_empty_since == kNever &&
+         find_wide_clear(key, kNever) == kBaseVersion;
+}
+
 void RowTable::cache_value(BytesView key, OptionalValue value, Version engine_version) {
+  if (values_.accepts_value(key, value) && has_no_state(key)) {
+    if (values_.is_full()) misses_.adapt_to_cache(get_memory_bytes() + values_.get_memory_bytes());
+    return values_.insert_value(key, value, misses_.record_miss(key));
+  }
   Row& row = find_or_insert(key);
   set_base_value(row, value, engine_version);
   if (misses_.record_miss(key)) row.use_count = std::max(row.use_count, Row::kReusedCount);
@@ -54,6 +65,7 @@ void RowTable::cache_range(const LoadedRows& loaded, size_t max_row_count) {
 
 void RowTable::invalidate_range(const KeyRange& range) {
   empty_spans_.clear();
+  values_.invalidate_range({range.begin, range.end});
   find_or_insert(range.begin);
   const Row* end_row = &find_or_insert(range.end);
   for (Iterator row = index_.find_at_or_after(range.begin); &*row != end_row; ++row) {

@@ -55,6 +55,7 @@ bool RowTable::try_clear_rows(BytesView begin, BytesView end, Version version,
   }
   std::erase_if(rows, std::mem_fn(&Row::is_known_absent));
 
+  if (has_unknown_keys) values_.invalidate_range({begin, end});
   const bool needs_range = has_unknown_keys || rows.size() > kMaxSingleClearCount;
   if (needs_range) {
     cleared_bounds_.push_back(begin);
@@ -80,6 +81,7 @@ void RowTable::add_wide_clear(BytesView begin, BytesView end, Version version) {
 
   const Span clear{{Bytes(begin), Bytes(end)}, version};
   wide_clears_.add(clear);
+  values_.invalidate_range({begin, end});
   empty_spans_.insert(clear);
   for (const BytesView bound : {begin, end}) {
     wide_clear_bounds_.insert_or_assign(wide_clear_bounds_.end(), index_.find(bound)->get_key(),

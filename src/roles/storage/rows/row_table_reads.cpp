@@ -124,6 +124,7 @@ KnownValue RowTable::find(BytesView key, Version version) {
     row->record_use();
     return get_value(find_revision(*row, version));
   }
+  if (const KnownValue value = values_.find(key)) return value;
   const Row& previous = *index_.find_at_or_before(key);
   return get_value(is_gap_empty(previous, version) ? &kClearedRevision : nullptr);
 }

@@ -10,12 +10,18 @@ Row& RowTable::find_or_insert(BytesView key) {
   return row != nullptr ? *row : *insert_after(index_.find_at_or_before(key), key);
 }
 
-// The new row splits a gap, and inherits what is known about it.
+// The new row splits a gap, and inherits what is known about it and about the key.
 RowTable::Iterator RowTable::insert_after(Iterator previous, BytesView key) {
   const Version empty_since = previous->gap_empty_since;
   const Iterator position = index_.insert(std::next(previous), key);
   position->gap_empty_since = empty_since;
-  if (empty_since != kNever) index_.push_revision(position->newest, empty_since, std::nullopt);
+  const KnownValue cached_value = values_.take_reused_value(key);
+  if (empty_since != kNever) {
+    index_.push_revision(position->newest, empty_since, std::nullopt);
+  } else if (cached_value.has_value()) {
+    index_.push_revision(position->newest, kBaseVersion, *cached_value);
+    position->use_count = Row::kReusedCount;
+  }
   return position;
 }
 
