@@ -28,6 +28,11 @@ class FairSemaphore {
       if (is_granted_) semaphore_.release();
     }
 
+    bool is_granted() const { return is_granted_; }
+
+    // Unlike the next, it needs no coroutine. Requires: !is_granted().
+    Suspension wait_for_grant(Duration timeout) { return granted_.wait(timeout); }
+
     Task<> wait_until_granted() {
       while (!is_granted_) co_await granted_.wait();
     }

@@ -179,9 +179,12 @@ void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& res
   choose_version(request.context);
   if (!accept(admit_read(request.context, responder.get_principal()), responder)) return;
   record_tolerated_delay(request.context);
-  if (turns_.can_run(tenant, responder) && try_get_value(request, responder)) return;
+  const bool can_run =
+      reader_.has_version(get_read_point(request.context)) && turns_.can_run(tenant, responder);
+  if (can_run && try_get_value(request, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
-    tasks_.spawn(finish_get_value(std::move(request), std::move(responder), *std::move(slot)));
+    tasks_.spawn(
+        finish_get_value(std::move(request), std::move(responder), can_run, *std::move(slot)));
   }
 }
 
@@ -204,17 +207,22 @@ bool ReadService::try_get_value(const GetValueRequest& request, ValueResponder& 
   return true;
 }
 
+// `has_missed` tells that memory had no answer at the read's version.
 Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder responder,
-                                     Slot /*slot*/) {
+                                     bool has_missed, Slot /*slot*/) {
   const TenantId tenant = request.context.tenant;
   const ReadPoint point = get_read_point(request.context);
   const Instant start_time = get_time();
-  Status status = co_await wait_for_version(point);
+  Status status;
+  if (!reader_.has_version(point)) status = co_await wait_for_version(point);
   if (!accept(status, responder)) co_return;
   const Instant load_start_time = get_time();
-  status = co_await turns_.wait_for_turn(tenant, responder);
-  if (!accept(status, responder)) co_return;
-  while (!try_get_value(request, responder)) {
+  if (!turns_.can_run(tenant, responder)) {
+    status = co_await turns_.wait_for_turn(tenant, responder);
+    if (!accept(status, responder)) co_return;
+    has_missed = false;  // Another read may have loaded the key.
+  }
+  while (std::exchange(has_missed, false) || !try_get_value(request, responder)) {
     if (reader_.has_version(point)) {
       status = co_await reader_.load_key(tenant, make_absolute_key(tenant, request.key));
     } else {

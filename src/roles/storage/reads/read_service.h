@@ -52,7 +52,8 @@ class ReadService {
   Task<Status> wait_for_version(ReadPoint point);
 
   void serve_value_read(GetValueRequest& request, ValueResponder& responder);
-  Task<> finish_get_value(GetValueRequest request, ValueResponder responder, Slot slot);
+  Task<> finish_get_value(GetValueRequest request, ValueResponder responder, bool has_missed,
+                          Slot slot);
   bool try_get_value(const GetValueRequest& request, ValueResponder& responder);
 
   void serve_range_read(GetRangeRequest& request, RangeResponder& responder);

@@ -61,16 +61,21 @@ auto RowReader::charge_steps_on_return(BytesView key) {
 }
 
 // Repeats the memory_only attempt with the blocks that it has missed, and else uses a disk thread.
+// Returns nothing after kLoadTimeout.
 template <typename Load>
-Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant, const Load& load,
-                                                              std::optional<Version> version,
-                                                              MissedBlocks& blocks) {
+Task<std::optional<Result<typename Load::Output>>> RowReader::load_from_disk(
+    TenantId tenant, const Load& load, std::optional<Version> version, MissedBlocks& blocks) {
+  Runtime& runtime = state_.get_runtime();
+  const Instant deadline = runtime.get_time() + kLoadTimeout;
+  const auto get_timeout = [&] { return std::max(deadline - runtime.get_time(), Duration()); };
   if (blocks.has_requests() && ++missed_load_count_ % kBufferedLoadInterval != 0) {
     FairSemaphore::Permit permit(direct_load_permits_, tenant);
-    co_await permit.wait_until_granted();
+    if (!permit.is_granted()) co_await permit.wait_for_grant(kLoadTimeout);
+    if (!permit.is_granted()) co_return std::nullopt;
     while (blocks.has_requests()) {
-      const auto reads = state_.get_runtime().get_disk().read_directly(blocks.take_requests());
-      if (!blocks.add_results(std::move(co_await reads))) break;
+      const auto reads = runtime.get_disk().read_directly(blocks.take_requests());
+      if (!co_await reads.wait(get_timeout())) co_return std::nullopt;
+      if (!blocks.add_results(std::move(reads.get_value()))) break;
       auto output = attempt_load(*state_.engine, load, version, blocks);
       if (!output.is_ok()) continue;
       CIRRUS_PROBE("direct reads complete a load");
@@ -82,7 +87,7 @@ Task<Result<typename Load::Output>> RowReader::load_from_disk(TenantId tenant, c
   auto job = [engine = state_.engine, load, version] {
     return run_load(*engine, load, ReadMode::blocking, version);
   };
-  co_return co_await run_engine_job(tenant, std::move(job));
+  co_return co_await run_with_timeout(run_engine_job(tenant, std::move(job)), get_timeout());
 }
 
 // A hung disk and damage both give the client a retryable error, because a teammate can answer.
@@ -98,8 +103,7 @@ Task<Result<typename Load::Output>> RowReader::load_from_engine(TenantId tenant,
     auto output = attempt_load(*state_.engine, load, version, blocks);
     if (output.is_ok()) co_return output;
   }
-  auto result =
-      co_await run_with_timeout(load_from_disk(tenant, load, version, blocks), kLoadTimeout);
+  auto result = co_await load_from_disk(tenant, load, version, blocks);
   if (!result.has_value()) {
     CIRRUS_PROBE("a storage read times out on the disk");
     co_return make_error(ErrorCode::process_behind, "a disk read has taken over {} s",

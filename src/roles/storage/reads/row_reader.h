@@ -89,9 +89,10 @@ class RowReader {
   Task<Result<typename Load::Output>> load_from_engine(TenantId tenant, const RowTable::Pin& pin,
                                                        const Load& load, bool is_inline);
   template <typename Load>
-  Task<Result<typename Load::Output>> load_from_disk(TenantId tenant, const Load& load,
-                                                     std::optional<Version> version,
-                                                     MissedBlocks& blocks);
+  Task<std::optional<Result<typename Load::Output>>> load_from_disk(TenantId tenant,
+                                                                    const Load& load,
+                                                                    std::optional<Version> version,
+                                                                    MissedBlocks& blocks);
 
   // A load by direct reads needs no thread, so this many times more of them may run.
   static constexpr size_t kDirectLoadFactor = 4;
