@@ -399,6 +399,22 @@ TEST(RowTable, FullTableKeepsWhatItHasMissedTwice) {
   }
 }
 
+TEST(RowTable, FullTableKeepsAnAdmittedRangeAfterOneHit) {
+  RowTable table(1, kHashSeed);
+  table.cache_value("large", Bytes(10'000, 'v'), 1);
+  ASSERT_EQ(table.evict(0, 2), 1);
+  LoadedRows loaded{{"x", "y"}};
+  loaded.rows.push_back({"x1", "value"});
+  table.cache_range(loaded);
+  const auto is_cached = [&] {
+    const auto visit = [](BytesView /*key*/, BytesView /*value*/) { return true; };
+    return !table.scan("x", "y", false, 1, kManySteps, visit).remaining_range.has_value();
+  };
+  ASSERT_TRUE(is_cached());
+  table.evict(0, table.get_row_count());
+  EXPECT_TRUE(is_cached());
+}
+
 TEST(RowTable, AppendsTakeMemoryInProportionToTheirOperands) {
   RowTable table(1, kHashSeed);
   table.write("key", "", 2);

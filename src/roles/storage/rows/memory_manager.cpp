@@ -20,8 +20,8 @@ bool MemoryManager::adapt_to_resident_bytes(size_t resident_bytes) {
   return true;
 }
 
-// The two caches divide the keys in proportion to their capacities. A byte of rows counts a quarter,
-// because rows are larger, and also hold the cached ranges.
+// The two caches divide the keys in proportion to their capacities. A byte of rows counts a
+// quarter, because rows are larger, and also hold the cached ranges.
 void MemoryManager::adapt_value_cache() {
   const size_t capacity_bytes = budget_.get_value_cache_bytes();
   const size_t table_bytes = budget_.get_row_table_bytes();

@@ -53,6 +53,8 @@ void RowTable::cache_range(const LoadedRows& loaded, size_t max_row_count) {
     if (loaded.range.contains(row.get_key())) {
       set_base_value(row, value, loaded.engine_version);
     }
+    // A full table admits a range at its second miss, so one hit makes its rows reused.
+    if (misses_.is_recording()) row.use_count = std::max<uint8_t>(row.use_count, 1);
     if (&row == &last || count == max_row_count) break;
     if (!rows.empty() && rows.back().key < std::next(position)->get_key()) {
       position = std::prev(insert_after(position, rows.back().key));
