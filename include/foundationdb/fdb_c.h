@@ -48,6 +48,28 @@ typedef struct FDBKeyValue {
 } FDBKeyValue;
 #pragma pack(pop)
 
+typedef struct FDBKeySelector {
+  FDBKey key;
+  fdb_bool_t orEqual;
+  int offset;
+} FDBKeySelector;
+
+/* The range to which a mapper has pointed, and its `m_size` rows. */
+typedef struct FDBGetRangeReqAndResult {
+  FDBKeySelector begin;
+  FDBKeySelector end;
+  FDBKeyValue* data;
+  int m_size;
+  int m_capacity;
+} FDBGetRangeReqAndResult;
+
+typedef struct FDBMappedKeyValue {
+  FDBKey key;
+  FDBKey value;
+  FDBGetRangeReqAndResult getRange;
+  unsigned char buffer[32]; /* Unused. */
+} FDBMappedKeyValue;
+
 /* Each expands to the four arguments of a key selector. */
 #define FDB_KEYSEL_LAST_LESS_THAN(key, length) key, length, 0, 0
 #define FDB_KEYSEL_LAST_LESS_OR_EQUAL(key, length) key, length, 1, 0
@@ -97,6 +119,8 @@ fdb_error_t fdb_future_get_value(FDBFuture* future, fdb_bool_t* is_present, cons
                                  int* value_length);
 fdb_error_t fdb_future_get_keyvalue_array(FDBFuture* future, const FDBKeyValue** rows, int* count,
                                           fdb_bool_t* has_more);
+fdb_error_t fdb_future_get_mappedkeyvalue_array(FDBFuture* future, const FDBMappedKeyValue** rows,
+                                                int* count, fdb_bool_t* has_more);
 fdb_error_t fdb_future_get_key_array(FDBFuture* future, const FDBKey** keys, int* count);
 fdb_error_t fdb_future_get_string_array(FDBFuture* future, const char*** strings, int* count);
 
@@ -150,6 +174,13 @@ FDBFuture* fdb_transaction_get_range(FDBTransaction* transaction, const uint8_t*
                                      fdb_bool_t end_or_equal, int end_offset, int row_limit,
                                      int byte_limit, FDBStreamingMode mode, int iteration,
                                      fdb_bool_t is_snapshot, fdb_bool_t is_reverse);
+FDBFuture* fdb_transaction_get_mapped_range(FDBTransaction* transaction, const uint8_t* begin_key,
+                                            int begin_length, fdb_bool_t begin_or_equal,
+                                            int begin_offset, const uint8_t* end_key,
+                                            int end_length, fdb_bool_t end_or_equal, int end_offset,
+                                            const uint8_t* mapper, int mapper_length, int row_limit,
+                                            int byte_limit, FDBStreamingMode mode, int iteration,
+                                            fdb_bool_t is_snapshot, fdb_bool_t is_reverse);
 FDBFuture* fdb_transaction_get_addresses_for_key(FDBTransaction* transaction, const uint8_t* key,
                                                  int key_length);
 FDBFuture* fdb_transaction_get_estimated_range_size_bytes(FDBTransaction* transaction,

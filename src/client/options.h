@@ -29,6 +29,8 @@ struct TransactionOptions {
   bool can_read_versionstamp_placeholders = false;
   // A read or write during the commit fails with used_during_commit. If true, so does the commit.
   bool is_commit_protected = true;
+  // If true, the commit has batch index 0, so its version alone identifies it among such commits.
+  bool is_first_in_batch = false;
 
   bool are_writes_visible(Isolation isolation) const {
     return is_read_your_writes &&

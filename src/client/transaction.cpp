@@ -3,6 +3,7 @@
 #include "base/backoff.h"
 #include "base/checksum.h"
 #include "client/reads/feed_reads.h"
+#include "client/reads/mapped_reads.h"
 #include "client/reads/reads.h"
 #include "client/reads/time_to_live_read.h"
 #include "client/watch_state.h"
@@ -209,6 +210,18 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
       });
 }
 
+Task<Result<MappedRangeResult>> Transaction::get_mapped_range(KeySelector begin, KeySelector end,
+                                                              Bytes mapper, RangeOptions options) {
+  Status range_status = check_range_bounds(begin.key, end.key, attempt_->get_readable_end());
+  return run_read<MappedRangeResult>(
+      std::move(range_status), [this, begin = std::move(begin), end = std::move(end),
+                                mapper = std::move(mapper), options](Attempt& attempt) mutable {
+        return client::read_mapped_range(attempt, std::move(begin), std::move(end),
+                                         std::move(mapper), options,
+                                         get_visible_writes(options.isolation));
+      });
+}
+
 Task<Result<ChangePage>> Transaction::read_changes(std::string feed, KeyRange positions,
                                                    RangeOptions options) {
   return run_read<ChangePage>(Status(), [feed = std::move(feed), positions = std::move(positions),
@@ -408,6 +421,7 @@ Task<Status> Transaction::commit(TenantCommit tenant_commit) {
   const client::RetryIdentity identity = identity_;
   request.transaction_id = identity.transaction_id;
   request.conflict_count = identity.conflict_count;
+  request.is_first_in_batch = options_.is_first_in_batch;
   const Status status = co_await attempt->run_interruptibly(
       attempt->commit(options_.size_limit_bytes, draw_conflict_delay(), std::move(tenant_commit)),
       get_remaining_time());

@@ -9,6 +9,7 @@
 #include "client/change.h"
 #include "client/database.h"
 #include "client/key_selector.h"
+#include "client/mapped_range.h"
 #include "client/read_options.h"
 #include "client/retry_identity.h"
 #include "client/watch.h"
@@ -77,6 +78,12 @@ class Transaction {
   Task<Result<RangeResult>> get_range(KeyRange range, RangeOptions options = {});
   Task<Result<RangeResult>> get_range(KeySelector begin, KeySelector end,
                                       RangeOptions options = {});
+
+  // Reads a range of an index, and the rows to which the tuple `mapper` points each of its rows. In
+  // `mapper`, "{K[n]}" and "{V[n]}" stand for element n of the row's key and value, and a final
+  // "{...}" for any suffix. The row limit counts index rows, and the byte limit all rows.
+  Task<Result<MappedRangeResult>> get_mapped_range(KeySelector begin, KeySelector end, Bytes mapper,
+                                                   RangeOptions options = {});
 
   // Reads the changes with `positions` through the read version, without the transaction's own. An
   // empty begin means the oldest change. Otherwise the read fails with feed_position_trimmed if the

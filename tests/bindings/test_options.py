@@ -24,7 +24,6 @@ def test_unknown_number_is_refused_in_each_scope(database):
 @pytest.mark.parametrize(
     "set_option",
     [
-        lambda tr: tr._set_option(FIRST_IN_BATCH, None, 0),
         lambda tr: tr.options.set_authorization_token("token"),
         lambda tr: tr.options.set_bypass_storage_quota(),
         lambda tr: tr.db.options.set_use_config_database(),
@@ -34,6 +33,20 @@ def test_unknown_number_is_refused_in_each_scope(database):
 def test_option_with_missing_semantics_is_refused(database, set_option):
     with expect_error(UNSUPPORTED_OPERATION):
         set_option(database.create_transaction())
+
+
+def test_commit_that_is_first_in_batch_has_index_zero(tenant):
+    transactions = [tenant.create_transaction() for _ in range(300)]
+    for index, tr in enumerate(transactions):
+        if index % 10 == 9:
+            tr._set_option(FIRST_IN_BATCH, None, 0)
+        tr[b"key%d" % index] = b"value"
+    stamp_futures = [tr.get_versionstamp() for tr in transactions]
+    for commit in [tr.commit() for tr in transactions]:
+        commit.wait()
+    stamps = [future.wait() for future in stamp_futures]
+    assert len(set(stamps)) == len(stamps)
+    assert {stamp[8:] for stamp in stamps[9::10]} == {bytes(2)}
 
 
 def test_hints_are_accepted(tenant):

@@ -1,28 +1,16 @@
 #include "client/c_api/feed_keys.h"
 
+#include "client/reads/tuple.h"
 #include "protocol/feed_rows.h"
 
 namespace cirrus::c_api {
 namespace {
 
-// The type codes of FoundationDB's tuple encoding.
-constexpr char kBytesCode = '\x01';
-constexpr char kStringCode = '\x02';
-
-void append_tuple_element(Bytes& tuple, char type_code, BytesView element) {
-  tuple.push_back(type_code);
-  for (const char byte : element) {
-    tuple.push_back(byte);
-    if (byte == '\0') tuple.push_back('\xff');
-  }
-  tuple.push_back('\0');
-}
-
 Bytes encode_change(const Change& change) {
   Bytes tuple;
-  append_tuple_element(tuple, kStringCode, get_operation_name(change.type));
-  append_tuple_element(tuple, kBytesCode, change.key);
-  append_tuple_element(tuple, kBytesCode, change.value);
+  client::append_tuple_element(tuple, client::kTupleStringCode, get_operation_name(change.type));
+  client::append_tuple_element(tuple, client::kTupleBytesCode, change.key);
+  client::append_tuple_element(tuple, client::kTupleBytesCode, change.value);
   return tuple;
 }
 

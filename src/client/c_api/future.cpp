@@ -11,6 +11,22 @@
 using namespace cirrus;
 using namespace cirrus::c_api;
 
+namespace {
+
+FDBKey to_key(BytesView key) { return {to_pointer(key), static_cast<int>(key.size())}; }
+
+std::vector<FDBKeyValue> make_row_array(const KeyValueList& rows) {
+  std::vector<FDBKeyValue> array;
+  array.reserve(rows.size());
+  for (const auto& [key, value] : rows) {
+    array.push_back({to_pointer(key), static_cast<int>(key.size()), to_pointer(value),
+                     static_cast<int>(value.size())});
+  }
+  return array;
+}
+
+}  // namespace
+
 void FDB_future::store(const Status& status) {
   if (!status.is_ok()) store(status.get_error());
 }
@@ -23,19 +39,31 @@ void FDB_future::store(std::optional<Bytes> value) {
 void FDB_future::store(RangeResult result) {
   is_value_large_ = result.rows.get_byte_size() > kMaxSmallValueBytes;
   RowArray& array = value_.emplace<RowArray>(RowArray{std::move(result)});
-  array.rows.reserve(array.result.rows.size());
-  for (const auto& [key, value] : array.result.rows) {
-    array.rows.push_back({to_pointer(key), static_cast<int>(key.size()), to_pointer(value),
-                          static_cast<int>(value.size())});
+  array.rows = make_row_array(array.result.rows);
+}
+
+void FDB_future::store(MappedRangeResult result) {
+  is_value_large_ = true;
+  auto array = std::make_unique<MappedRowArray>(MappedRowArray{std::move(result)});
+  for (const MappedRow& row : array->result.rows) {
+    std::vector<FDBKeyValue>& rows =
+        array->mapped_rows.emplace_back(make_row_array(row.mapped_rows));
+    const auto row_count = static_cast<int>(rows.size());
+    array->rows.push_back({to_key(row.key),
+                           to_key(row.value),
+                           {{to_key(row.mapped_range.begin), 0, 1},
+                            {to_key(row.mapped_range.end), 0, 1},
+                            rows.data(),
+                            row_count,
+                            row_count}});
   }
+  value_ = std::move(array);
 }
 
 void FDB_future::store(std::vector<Bytes> keys) {
   is_value_large_ = true;
   KeyArray& array = value_.emplace<KeyArray>(KeyArray{std::move(keys)});
-  for (const Bytes& key : array.owned_keys) {
-    array.keys.push_back({to_pointer(key), static_cast<int>(key.size())});
-  }
+  for (const Bytes& key : array.owned_keys) array.keys.push_back(to_key(key));
 }
 
 void FDB_future::store(const std::vector<Address>& addresses) {
@@ -254,6 +282,15 @@ fdb_error_t fdb_future_get_keyvalue_array(FDBFuture* future, const FDBKeyValue**
     *rows = array.rows.data();
     *count = static_cast<int>(array.rows.size());
     *has_more = array.result.has_more;
+  });
+}
+
+fdb_error_t fdb_future_get_mappedkeyvalue_array(FDBFuture* future, const FDBMappedKeyValue** rows,
+                                                int* count, fdb_bool_t* has_more) {
+  return resolve_future(future).read_value<std::unique_ptr<MappedRowArray>>([&](const auto& array) {
+    *rows = array->rows.data();
+    *count = static_cast<int>(array->rows.size());
+    *has_more = array->result.has_more;
   });
 }
 

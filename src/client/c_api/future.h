@@ -2,11 +2,13 @@
 
 #include <atomic>
 #include <coroutine>
+#include <memory>
 #include <variant>
 #include <vector>
 
 #include "client/c_api/command_buffer.h"
 #include "client/c_api/conversions.h"
+#include "client/mapped_range.h"
 #include "client/read_options.h"
 #include "runtime/address.h"
 
@@ -18,6 +20,11 @@ class NetworkThread;
 struct RowArray {
   RangeResult result;
   std::vector<FDBKeyValue> rows;
+};
+struct MappedRowArray {
+  MappedRangeResult result;
+  std::vector<FDBMappedKeyValue> rows;
+  std::vector<std::vector<FDBKeyValue>> mapped_rows;
 };
 struct KeyArray {
   std::vector<Bytes> owned_keys;
@@ -58,6 +65,7 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   void store(cirrus::Bytes key) { value_.emplace<cirrus::Bytes>(std::move(key)); }
   void store(std::optional<cirrus::Bytes> value);
   void store(cirrus::RangeResult result);
+  void store(cirrus::MappedRangeResult result);
   void store(std::vector<cirrus::Bytes> keys);
   void store(const std::vector<cirrus::Address>& addresses);
   void publish();
@@ -140,6 +148,7 @@ struct alignas(cirrus::c_api::kCacheLineBytes) FDB_future {
   FDBFuture** detachable_reference_ = nullptr;
   cirrus::c_api::NetworkThread* thread_ = nullptr;  // Null after make_ready().
   std::variant<std::monostate, int64_t, cirrus::Bytes, std::optional<cirrus::Bytes>,
-               cirrus::c_api::RowArray, cirrus::c_api::KeyArray, cirrus::c_api::StringArray>
+               cirrus::c_api::RowArray, std::unique_ptr<cirrus::c_api::MappedRowArray>,
+               cirrus::c_api::KeyArray, cirrus::c_api::StringArray>
       value_;
 };

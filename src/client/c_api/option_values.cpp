@@ -172,6 +172,9 @@ Status apply_transaction_option(FDBTransactionOption option, BytesView value,
     case FDB_TR_OPTION_BYPASS_UNREADABLE:
       options.can_read_versionstamp_placeholders = true;
       return {};
+    case FDB_TR_OPTION_FIRST_IN_BATCH:
+      options.is_first_in_batch = true;
+      return {};
     case FDB_TR_OPTION_USED_DURING_COMMIT_PROTECTION_DISABLE:
       options.is_commit_protected = false;
       return {};

@@ -173,6 +173,30 @@ FDBFuture* fdb_transaction_get_range(FDBTransaction* transaction, const uint8_t*
       to_view(begin_key, begin_length), to_view(end_key, end_length));
 }
 
+FDBFuture* fdb_transaction_get_mapped_range(FDBTransaction* transaction, const uint8_t* begin_key,
+                                            int begin_length, fdb_bool_t begin_or_equal,
+                                            int begin_offset, const uint8_t* end_key,
+                                            int end_length, fdb_bool_t end_or_equal, int end_offset,
+                                            const uint8_t* mapper, int mapper_length, int row_limit,
+                                            int byte_limit, FDBStreamingMode mode, int iteration,
+                                            fdb_bool_t is_snapshot, fdb_bool_t is_reverse) {
+  const Result<RangeOptions> limits = make_range_limits(row_limit, byte_limit, mode, iteration);
+  if (!limits.is_ok()) return FDBFuture::make_ready(limits.get_error());
+  const RangeOptions options{limits->row_limit, limits->byte_limit, is_reverse != 0,
+                             to_isolation(is_snapshot)};
+  const size_t end_size = to_view(end_key, end_length).size();
+  return transaction->start_operation<OperationKind::read>(
+      [=](BytesView begin, BytesView end_and_mapper) {
+        return transaction->get_mapped_range(
+            {{Bytes(begin), begin_or_equal != 0, begin_offset},
+             {Bytes(end_and_mapper.substr(0, end_size)), end_or_equal != 0, end_offset},
+             options},
+            Bytes(end_and_mapper.substr(end_size)));
+      },
+      to_view(begin_key, begin_length),
+      concatenate(to_view(end_key, end_length), to_view(mapper, mapper_length)));
+}
+
 FDBFuture* fdb_transaction_get_addresses_for_key(FDBTransaction* transaction, const uint8_t* key,
                                                  int key_length) {
   return transaction->start_operation(

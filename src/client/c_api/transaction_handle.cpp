@@ -179,6 +179,13 @@ Task<Result<RangeResult>> FDB_transaction::get_range(SelectedRange range) {
   return transaction_->get_range(std::move(range.begin), std::move(range.end), range.options);
 }
 
+Task<Result<MappedRangeResult>> FDB_transaction::get_mapped_range(SelectedRange range,
+                                                                  Bytes mapper) {
+  attempt_.has_reads = true;
+  return transaction_->get_mapped_range(std::move(range.begin), std::move(range.end),
+                                        std::move(mapper), range.options);
+}
+
 Watch FDB_transaction::watch(BytesView key) {
   if (key.starts_with(kChangesHeadPrefix)) return watch_head_key(*transaction_, key);
   return transaction_->watch(Bytes(key));

@@ -45,6 +45,8 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   cirrus::Task<cirrus::Result<cirrus::Bytes>> get_key(cirrus::KeySelector selector,
                                                       cirrus::Isolation isolation);
   cirrus::Task<cirrus::Result<cirrus::RangeResult>> get_range(cirrus::c_api::SelectedRange range);
+  cirrus::Task<cirrus::Result<cirrus::MappedRangeResult>> get_mapped_range(
+      cirrus::c_api::SelectedRange range, cirrus::Bytes mapper);
   cirrus::Watch watch(cirrus::BytesView key);
   cirrus::Task<cirrus::Status> commit();
   cirrus::Task<cirrus::Status> on_error(cirrus::ErrorCode code);

@@ -101,6 +101,13 @@ std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCh
       return transaction->request.conflict_count > 0;
     });
   }
+  if (selection.has_first_commit) {
+    const auto first =
+        std::ranges::find_if(selection.admitted, [](const TransactionPointer& transaction) {
+          return transaction->request.is_first_in_batch;
+        });
+    std::rotate(selection.admitted.begin(), first, first + 1);
+  }
   return std::move(selection.admitted);
 }
 

@@ -69,9 +69,20 @@ class FairQueue {
   TenantId take_turn() {
     const auto [finish_tag, tenant] = turns_.top();
     turns_.pop();
-    current_tag_ = finish_tag;
+    current_tag_ = std::max(current_tag_, finish_tag);
     flows_.at(tenant).has_turn = false;
     return tenant;
+  }
+
+  // Both require has_turns(). A skipped turn keeps its rank, and returns with restore_turns().
+  const Item& get_next_item() const { return *find_first(turns_.top().second); }
+  void skip_turn() {
+    skipped_turns_.push_back(turns_.top());
+    turns_.pop();
+  }
+
+  void restore_turns() {
+    for (const Turn& turn : std::exchange(skipped_turns_, {})) turns_.push(turn);
   }
 
   std::vector<Item> take_all_items() {
@@ -108,6 +119,7 @@ class FairQueue {
   TurnCharge charge_;
   size_t queued_bytes_ = 0;
   uint64_t current_tag_ = 0;
+  std::vector<Turn> skipped_turns_;
   HashMap<TenantId, Flow> flows_;
   std::list<Entry> spare_entries_;  // Saves an allocation for each item.
   std::priority_queue<Turn, std::vector<Turn>, std::greater<>> turns_;

@@ -13,6 +13,7 @@ namespace cirrus::commit_proxy {
 // Decides, without I/O, which commits enter each batch and which are shed.
 //
 // - Order: the tenants that have credit take fair turns.
+// - One commit of a batch may have `is_first_in_batch`. A further one delays only its own tenant.
 // - Shedding: a commit is shed only for the backlog of its own tenant, when that is too large or
 //   too old. A tenant's first commit is never shed, because its retry would wait as long.
 //
@@ -26,6 +27,7 @@ class QueuePolicy {
     std::vector<Commit> expired;
     std::vector<std::pair<size_t, Charge>> charges;  // With the index of the last admitted commit.
     size_t work_bytes = 0;
+    bool has_first_commit = false;  // Whether an admitted commit has `is_first_in_batch`.
   };
 
   explicit QueuePolicy(const CommitProxyOptions& options)
@@ -68,6 +70,10 @@ class QueuePolicy {
   Selection select_batch(Version min_version, Instant now, Selection selection = {}) {
     while (queue_.has_turns() && selection.work_bytes < options_.max_batch_bytes &&
            selection.admitted.size() < options_.max_batch_transactions) {
+      if (selection.has_first_commit && queue_.get_next_item()->request.is_first_in_batch) {
+        queue_.skip_turn();
+        continue;
+      }
       const TenantId tenant = queue_.take_turn();
       Commit commit = queue_.pop(tenant);
       if (commit->request.expiry_version < min_version) {
@@ -81,6 +87,7 @@ class QueuePolicy {
       }
       if (next != nullptr) schedule_tenant(tenant, now);
     }
+    queue_.restore_turns();
     return selection;
   }
 
@@ -107,6 +114,7 @@ class QueuePolicy {
         credits_.charge_work(commit->request.tenant, commit->work_bytes, now);
     if (charge.has_value()) selection.charges.emplace_back(selection.admitted.size(), *charge);
     selection.work_bytes += commit->work_bytes;
+    selection.has_first_commit |= commit->request.is_first_in_batch;
     selection.admitted.push_back(std::move(commit));
   }
 

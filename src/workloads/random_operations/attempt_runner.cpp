@@ -50,6 +50,10 @@ Task<Status> AttemptRunner::commit() {
   const std::optional<CommitPosition> position = transaction_.get_commit_position();
   if (!position) co_return make_error(ErrorCode::check_failed, "the commit has no position");
   attempt_.outcome = Outcome::committed;
+  if (transaction_.get_options().is_first_in_batch && position->batch_index != 0) {
+    co_return make_error(ErrorCode::check_failed,
+                         "a commit that is first in its batch has index {}", position->batch_index);
+  }
   attempt_.versionstamp = position->get_versionstamp();
   history_.known_version = std::max(history_.known_version, position->version);
   co_return Status();

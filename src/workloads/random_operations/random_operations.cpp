@@ -179,6 +179,7 @@ class RandomOperations final : public Workload {
     plan.attempt.is_read_your_writes = random_.draw_boolean(0.95);
     plan.attempt.is_snapshot_read_your_writes = random_.draw_boolean(0.9);
     plan.options.retry_limit = random_.draw_below(20);
+    plan.options.is_first_in_batch = random_.draw_boolean(0.1);
     if (random_.draw_boolean(0.05)) plan.options.timeout = random_.draw_duration(1ms, 100ms);
     if (!tenant.is_transient && random_.draw_boolean(0.08)) {
       plan.attempt.is_read_version_set = true;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "protocol/proxy_messages.h"
@@ -64,6 +65,22 @@ class QueuePolicyTest : public testing::Test {
   size_t commit_bytes_ = kBulkBytes;
   Duration last_pause_{};
 };
+
+TEST_F(QueuePolicyTest, TenantsTakeTurnsAtTheFirstIndexOfABatch) {
+  constexpr TenantId kOrdinaryTenant = 3;
+  for (const TenantId tenant : {kHeavyTenant, kHeavyTenant, kLightTenant, kLightTenant}) {
+    policy_.add_commit(std::make_unique<QueuedCommit>(
+        CommitRequest{.tenant = tenant, .is_first_in_batch = true}, 100, now_));
+  }
+  for (const TenantId expected : {kHeavyTenant, kLightTenant, kHeavyTenant, kLightTenant}) {
+    add_commit(kOrdinaryTenant, 100);
+    std::set<TenantId> tenants;
+    for (const auto& commit : policy_.select_batch(0, now_).admitted)
+      EXPECT_TRUE(tenants.insert(commit->request.tenant).second);
+    EXPECT_EQ(tenants, std::set({expected, kOrdinaryTenant}));
+  }
+  EXPECT_FALSE(policy_.has_ready_commits());
+}
 
 TEST_F(QueuePolicyTest, ServesALightTenantBeforeTheBacklogOfAHeavyOne) {
   for (size_t index = 1; index <= 50; ++index) add_commit(kHeavyTenant, 1000 + index);
