@@ -142,6 +142,17 @@ TEST_F(NativeEngine, OverwritesKeepReadsAndSpaceBounded) {
   }
 }
 
+TEST_F(NativeEngine, OverwritesOfLargeValuesKeepSpaceBounded) {
+  constexpr uint64_t kLargeRowCount = 3200;
+  constexpr uint64_t kStride = 32;
+  for (uint64_t index = 0; index < 5 * kStride; ++index) {
+    const uint64_t first = index < kStride ? index : random_.draw_below(kStride);
+    write_batch(make_batch(first, kLargeRowCount, kStride, 10'000));
+    if (index >= kStride) ASSERT_LT(get_space_amplification(), 1.5) << index;
+  }
+  EXPECT_TRUE(has_expected_rows());
+}
+
 TEST_F(NativeEngine, LoadedRowsNeedNoCompaction) {
   for (uint64_t first = 0; first < kRowCount; first += 1000) load_rows(first, first + 1000);
   EXPECT_FALSE(*engine_->run_compaction_step());

@@ -7,9 +7,9 @@ namespace {
 constexpr double kHiddenByteWeight = 0.75;
 
 // A scan reads a block for each row of this size in any run, so changes of such rows cost only
-// space. They count with this weight, which halves their rewrites of the base run.
+// space. They count with this weight, the lowest that keeps disk use below 1.5 times the rows.
 constexpr uint64_t kMinLargeRowBytes = 4 * kKibibyte;
-constexpr double kLargeRowWeight = 0.5;
+constexpr double kLargeRowWeight = 0.6;
 
 // A merge of a partition leaves fewer slices than this.
 constexpr size_t kMaxUsualSliceCount = 4;
