@@ -24,6 +24,16 @@ fuzzer, 20,000 fresh seeds, the process checkers, a node with 40 GB, and no oper
 Seeds cost the same with it as with the model engine (97 and 91 CPU seconds for 48 seeds; RocksDB 135), so three quarters of them run it.
 Five unit tests depend on the timing of RocksDB's compactions and files, and stay on RocksDB: `InterruptedRebuild.*` and `DamageVoidsThePlanBeforeTheLogsAreGivenUp`.
 
+| Check on the native default | Result |
+|---|---|
+| Ordinary seeds | 1,100 passed |
+| Fuzzer, with the engine's sources under AddressSanitizer and UndefinedBehaviorSanitizer | 158,000 inputs in 10 minutes, no finding |
+| Real processes with random faults against a model: moves; storage faults | Passed, 100 s each |
+| Power losses with all faults | **Failed** after 30 s, at the documented limit of the coordinators: one of five returned with the disk of an earlier identity while all nodes restarted, and a second restarted again. It never reached its final check. |
+| A separate run of 150 s without old and empty disks | Passed, with 14 power losses and 4 rounds of damaged files |
+| A job table whose values shrink, with 300 MB live | 355-530 MB during the writes, and 335 MB 45 s after them |
+| A node with 40 GB | Not run |
+
 ## Testing the contract
 
 `EngineModel` (`tests/unit/engines/`) predicts each read with a map. Each seed draws its keys (binary, with shared prefixes, empty, 9 KB), values

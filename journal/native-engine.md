@@ -92,10 +92,55 @@ each of them. It now loads the block after 16 such rows.
 16 rows without an end key. `overwrite_scale_model/1000` did not finish in 18 minutes. It is also no valid model of this engine: its tables have 200 kB, less than the
 two copies of their manifest.
 
+## Cheaper searches
+
+In a cold scan, the kernel took 28% of the CPU time, and the search of the runs 41%. Three changes were timed together, beside their parent on a loaded machine; we did not time each alone.
+
+- `KeyHeads` turns the binary searches of slices, sections and restart points into searches of one array, and a section index keeps its lists parsed.
+- A table holds its cached indexes in slots, so a lookup needs no hash table.
+- A repeated attempt skips the runs in which the first found nothing. A hash of the runs' state and of the read guards the mask.
+
+| CPU time (µs) | Before | After, with the AVX2 checksum too |
+|---|---|---|
+| Cold get | 12.2; 14.6 | 8.8; 10.8 |
+| Cold scan of 12 rows, with an end key | 33.9; 36.9 | 29.6; 30.4; later 24.2-31.9 in eight runs |
+| The same with a limit only | 42.8 | 35.2; 38.6 |
+| Get; scan from the page cache | 4.4; 15.4 | 3.5; 11.9 |
+| Scan of 10,000 rows; in reverse (ms) | 2.1; 3.6 | 2.3; 4.0 |
+| Queue head after 1,000 dequeues | 1.7 | 0.9 |
+
+The cold scan still misses its goal of 25 µs. The kernel, the checksums and the read buffers take about 12 µs of it.
+
+**Rejected: prefetching each step of the search for all runs first.** In a real storage node with 3 to 14 runs, half of the keys used it, and the time stamp counter timed both halves.
+It saved 2% of a get and 5% of a scan, which is 1% of the node, for 150 lines.
+
+One cold get at a time had a p50 of 39 µs with and without concurrent batches and compactions, and a p99 of 168 µs against 110 (`time_cold_gets`; one run of 5 s on a loaded machine). We changed nothing for it.
+
+## Cheaper writes
+
+A row is now copied once into a table's buffer and compared once with its predecessor, and XXH3 uses AVX2. On an idle 32-core machine, with 10 benchmark processes on one disk, a uniform overwrite took
+3.2-3.5 µs, from 3.4-3.7; RocksDB took 5.7-6.8.
+
+Large values pay for the page cache: the kernel takes over half of their time. So only fewer rewrites help, and those cost space. A change of a large row makes no scan slower, so it counts less.
+
+| Weight of a large row | Write amplification | Batch of 500 values of 100 kB (ms); RocksDB beside it | Peak space; in the unit test with 10 kB values |
+|---|---|---|---|
+| 1 | 4.2 | 365, 270, 299; 177, 164, 171 (idle) | |
+| **0.6** | 3.3 | 189; 159 (loaded) | 1.44; below 1.5 |
+| 0.5 | 3.1 | 290, 179, 199; 177, 164, 171 (idle) | 1.48; 1.51 |
+| 0.5, and 0.125 for a row that replaces none | 2.5 | 149; 188 (loaded) | 1.60; 1.73 |
+
+No weight meets both the space bound of 1.5 and the limit of 10% more time. We chose the space: the operation is 19% slower than with RocksDB, which uses 3.4 times the live bytes in the same run.
+Passing a single-row block through a compaction, without a copy and a second checksum, should save about an eighth.
+
+## Both ends of a queue
+
+Popping 50 items from the tail of a queue cost 33 times the storage CPU of popping from its head (3,135 and 96 µs). The engine was not the cause: only forward scans of the row table
+recorded spans of deleted rows. Reverse scans now do too, and the same run measured 120 and 125 µs.
+
 ## Open
 
 - No real node has run at 200 times its memory, or with 40 GB. The middle run is covered by tests and seeds, but was never timed.
-- The second attempt of a read repeats the search of every run. Keeping the first attempt's result in `MissedBlocks` would save part of the 27% above.
 - Tables are written through the page cache, so that a database which fits it stays there. Direct writes should cut the CPU of large values and of compaction.
 - Each commit writes the whole manifest. If the data exceeds 4,096 full batches, or batches are tiny, a log with checkpoints would be cheaper.
 - Moves and restores still copy rows, not tables. Slices would let a receiver adopt a source's tables unchanged.
