@@ -22,7 +22,8 @@ using conversion::EnginePair;
 // | absent        | absent        | New, or corrupt                                |
 // | absent        | without state | Native                                         |
 // | absent        | with state    | Corrupt                                        |
-// | without state | anything      | RocksDB; a conversion has not started          |
+// | without state | without rows  | RocksDB; a conversion has not started          |
+// | without state | with rows     | Corrupt                                        |
 // | with state    | absent        | Corrupt                                        |
 // | with state    | with state    | Half-converted                                 |
 // | with state    | without state | Native; the files of RocksDB are to be removed |
@@ -64,7 +65,25 @@ class DirectoryOpener {
     const Result<std::optional<ConversionState>> state = conversion::read_state(**source);
     CIRRUS_RETURN_IF_ERROR(state);
     if (state->has_value()) return open_both_engines(*source, **state);
+    if (has_native_rows()) return make_damage_error("holds the rows of two different copies");
     return should_convert_ ? wrap_engines({*source}, {}) : *source;
+  }
+
+  // The interrupted start of a conversion may leave a target that is unreadable, but has no rows.
+  bool has_native_rows() const {
+    const Result<bool> is_native = native_engine::has_manifest(file_system_, options_.directory);
+    if (!is_native.is_ok() || !*is_native) return false;
+    EngineOptions options = options_;
+    options.create_if_missing = false;
+    const Result<std::shared_ptr<Engine>> target = openers_.native(file_system_, options);
+    if (!target.is_ok()) return false;
+    bool has_rows = false;
+    static_cast<void>((*target)->scan({}, conversion::kStateKey, false, ReadMode::blocking,
+                                      [&has_rows](BytesView /*key*/, BytesView /*value*/) {
+                                        has_rows = true;
+                                        return false;
+                                      }));
+    return has_rows;
   }
 
   Result<std::shared_ptr<Engine>> open_both_engines(const std::shared_ptr<Engine>& source,

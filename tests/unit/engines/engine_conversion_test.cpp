@@ -236,7 +236,10 @@ TEST(EngineConversionTest, EnginesOfDifferentAgesAreCorrupt) {
     if (conversion::is_source_file(name)) continue;
     ASSERT_TRUE(node.file_system->rename("old/" + name, "engine/" + name).is_ok());
   }
+  std::vector<std::string> table_paths = node.device.image.list_files();
+  std::erase_if(table_paths, std::not_fn(is_engine_table_path));
   EXPECT_TRUE(node.restart().has_error(ErrorCode::data_corrupt));
+  for (const std::string& path : table_paths) EXPECT_NE(node.device.image.find(path), nullptr);
 }
 
 TEST(EngineConversionTest, NodeThatKeepsRocksDbServesAHalfConvertedCopy) {

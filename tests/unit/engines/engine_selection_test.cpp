@@ -1,5 +1,6 @@
 #include "roles/storage/engine_selection.h"
 
+#include "roles/storage/conversion/engine_files.h"
 #include "unit/engines/engine_fixture.h"
 
 namespace cirrus::simulator {
@@ -53,6 +54,30 @@ TEST_P(EngineSelection, DirectoryWithoutAManifestIsCorruptAndUnchanged) {
         open_engine(get_other_format(), directory, false).has_error(ErrorCode::data_corrupt));
   }
   EXPECT_EQ(device_.image.list_files(), paths);
+}
+
+// Either copy may be the newer one, as after a restore that does not empty the directory first.
+TEST_P(EngineSelection, DirectoryWithTheRowsOfBothEnginesIsCorruptAndKeepsBothCopies) {
+  MutationList batch;
+  batch.push_back({MutationType::set, "key", "value"});
+  ASSERT_TRUE(write_list(**open_engine(get_other_format(), "other", true), batch).is_ok());
+  const auto move_other_files = [&](const std::string& source, const std::string& destination) {
+    const std::vector<std::string> names = *file_system_.list_directory(source);
+    for (const std::string& name : names) {
+      if (conversion::is_source_file(name) == (GetParam() == EngineFormat::rocksdb)) continue;
+      ASSERT_TRUE(file_system_.rename(source + name, destination + name).is_ok());
+    }
+  };
+  move_other_files("other/", "engine/");
+  for (const EngineOpener& open_copy :
+       {make_simulated_opener(GetParam(), 1),
+        make_simulated_converting_opener(EngineFormat::native, 1)}) {
+    EXPECT_TRUE(open_copy(file_system_, make_engine_options("engine", true))
+                    .has_error(ErrorCode::data_corrupt));
+  }
+  move_other_files("engine/", "other/");
+  EXPECT_EQ(*read_all_rows(**open_engine(GetParam(), "engine", false)), rows_);
+  EXPECT_EQ(*read_all_rows(**open_engine(GetParam(), "other", false)), (Rows{{"key", "value"}}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Engines, EngineSelection,
