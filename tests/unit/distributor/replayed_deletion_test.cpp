@@ -1,3 +1,4 @@
+#include "base/probe.h"
 #include "client/transaction.h"
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
@@ -19,8 +20,16 @@ Task<Status> append_and_replace(Transaction& transaction, Bytes key) {
 // member of a third team keeps the logs from being trimmed, so the two replay all that happened.
 class ReplayedDeletion : public testing::Test {
  protected:
-  static ClusterOptions make_options() {
-    ClusterOptions options = make_cluster_options(9);
+  // The logs are retained by one further team for each log group.
+  explicit ReplayedDeletion(size_t lost_team_count = 2, uint32_t log_group_count = 1)
+      : lost_team_count(lost_team_count),
+        log_group_count(log_group_count),
+        cluster(1, make_options()) {}
+
+  ClusterOptions make_options() const {
+    ClusterOptions options = make_cluster_options(3 * (lost_team_count + log_group_count));
+    options.machines.insert(options.machines.end(), 3 * (log_group_count - 1), {kLogOnly});
+    options.configuration.log_group_count = log_group_count;
     options.roles.distributor->failure_timeout = 1h;
     options.roles.distributor->max_moves_per_team = 0;
     options.roles.distributor->salvage_timeout = 5s;
@@ -35,10 +44,16 @@ class ReplayedDeletion : public testing::Test {
     for (const auto& [id, team] : metadata.get_teams()) {
       teams.insert(id == get_owner() ? teams.begin() : teams.end(), team);
     }
-    ASSERT_EQ(teams.size(), 3);
-    get_first_member(2).crash();
+    ASSERT_EQ(teams.size(), lost_team_count + log_group_count);
+    std::set<uint32_t> retained_groups;
+    for (size_t index = lost_team_count; index < teams.size(); ++index) {
+      get_first_member(index).crash();
+      retained_groups.insert(teams[index].id % log_group_count);
+    }
+    ASSERT_EQ(retained_groups.size(), log_group_count);
     cluster.get_world().run_for(40s);
-    for (const size_t index : {0, 1}) old_disks.push_back(get_first_member(index).snapshot_disk());
+    for (size_t index = 0; index < lost_team_count; ++index)
+      old_disks.push_back(get_first_member(index).snapshot_disk());
   }
 
   Metadata get_metadata() { return *cluster.inspect_with_metadata().metadata; }
@@ -72,7 +87,7 @@ class ReplayedDeletion : public testing::Test {
 
   void restore_old_disks() {
     const Metadata metadata = get_metadata();
-    for (const size_t index : {0, 1}) {
+    for (size_t index = 0; index < lost_team_count; ++index) {
       for (const TeamMember& member : metadata.find_team(teams[index].id)->members) {
         cluster.get_process(member.node.address).lose_power();
       }
@@ -81,7 +96,7 @@ class ReplayedDeletion : public testing::Test {
     }
     // The second start finds on its disk what the first one has replayed.
     for (int start_count = 0; start_count < 2; ++start_count) {
-      for (const size_t index : {0, 1}) get_first_member(index).restart();
+      for (size_t index = 0; index < lost_team_count; ++index) get_first_member(index).restart();
       cluster.get_world().run_for(40s);
     }
   }
@@ -118,7 +133,9 @@ class ReplayedDeletion : public testing::Test {
     expect_all_rows();
   }
 
-  SimulatedCluster cluster{1, make_options()};
+  size_t lost_team_count;
+  uint32_t log_group_count;
+  SimulatedCluster cluster;
   KeyRange range;
   std::vector<Team> teams;  // The first one owns `range` on the old disks.
   std::vector<DiskImage> old_disks;
@@ -147,6 +164,112 @@ TEST_F(ReplayedDeletion, OfAMembershipKeepsTheLastCopy) {
   ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
   for (const char* key : {"key", "later key"}) EXPECT_EQ(*cluster.get_value(key), "value");
 }
+
+// Each step has an operation whose repetition or omission changes the final rows.
+Task<Status> apply_atomic_step(Transaction& transaction, size_t step) {
+  const Bytes operand = fmt::format("{},", step);
+  transaction.apply_atomic(MutationType::append_if_fits, "steps", operand);
+  transaction.apply_atomic(MutationType::add, "count", "\x01");
+  transaction.set(fmt::format("padding/{}", step % 3), Bytes(90'000, static_cast<char>(step)));
+  if (step % 25 == 0) transaction.clear_range("cleared", "cleared0");
+  if (step % 25 == 0) transaction.set("replaced", "");
+  transaction.apply_atomic(MutationType::append_if_fits, "cleared", operand);
+  transaction.apply_atomic(MutationType::append_if_fits, "replaced", operand);
+  co_return Status();
+}
+
+enum class ContinuationFault : uint8_t { none, source_crash, source_power_loss, distributor_crash };
+
+// The range passes through three teams, and each stream has several batches of its mutations.
+class ContinuedRows : public ReplayedDeletion,
+                      public testing::WithParamInterface<std::tuple<uint32_t, ContinuationFault>> {
+ protected:
+  ContinuedRows() : ReplayedDeletion(3, std::get<0>(GetParam())) {}
+
+  void move_range_through(std::initializer_list<size_t> team_indexes) {
+    for (const size_t index : team_indexes) {
+      apply_steps(10);
+      move_range(teams[index].id);
+      apply_steps(30);
+    }
+  }
+
+  void apply_steps(size_t count) {
+    for (const size_t end = step_count + count; step_count < end; ++step_count) {
+      const auto body = [&](Transaction& transaction) {
+        return apply_atomic_step(transaction, step_count);
+      };
+      Transaction transaction(cluster.get_database());
+      ASSERT_EQ(describe(cluster.run(run_transaction(transaction, body))), "ok");
+    }
+  }
+
+  // Returns whether a node has started a continuation within 30 s.
+  bool wait_for_continuation() {
+    Probe& probe = *std::ranges::find_if(get_probes(), [](const Probe& each) {
+      return std::string_view(each.description).starts_with("a recovery plan continues moved rows");
+    });
+    probe.is_reached = false;
+    for (int poll_count = 0; poll_count < 30'000 && !probe.is_reached; ++poll_count)
+      cluster.get_world().run_for(1ms);
+    return probe.is_reached;
+  }
+
+  // Interrupts each attempt later than the previous one, until the continuation has completed.
+  void interrupt_continuations(ContinuationFault fault) {
+    ASSERT_TRUE(wait_for_continuation());
+    if (fault == ContinuationFault::none) return;
+    Duration delay = 2ms;
+    do {
+      ASSERT_LT(delay, 10s);
+      cluster.get_world().run_for(delay);
+      delay += delay / 2;
+      Process& process = fault == ContinuationFault::distributor_crash
+                             ? cluster.find_role(RoleKind::distributor)
+                             : get_first_member(0);
+      fault == ContinuationFault::source_power_loss ? process.lose_power() : process.crash();
+      process.restart();
+    } while (wait_for_continuation());
+  }
+
+  std::string list_steps(size_t first_step) const {
+    std::string steps;
+    for (size_t step = first_step; step < step_count; ++step) steps += fmt::format("{},", step);
+    return steps;
+  }
+
+  void expect_each_mutation_once() {
+    restore_old_disks();
+    EXPECT_TRUE(fetch_reported_losses(cluster).empty());
+    ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
+    ASSERT_NO_FATAL_FAILURE(interrupt_continuations(std::get<1>(GetParam())));
+    cluster.get_world().run_for(20s);
+    ASSERT_NO_FATAL_FAILURE(expect_all_rows());
+    EXPECT_EQ(*cluster.get_value("steps"), list_steps(0));
+    EXPECT_EQ(*cluster.get_value("count"), Bytes(1, static_cast<char>(step_count)));
+    for (const char* key : {"cleared", "replaced"})
+      EXPECT_EQ(*cluster.get_value(key), list_steps((step_count - 1) / 25 * 25)) << key;
+  }
+
+  size_t step_count = 0;
+};
+
+TEST_P(ContinuedRows, HaveEachMutationOfAChainOnce) {
+  ASSERT_NO_FATAL_FAILURE(move_range_through({1, 2}));
+  expect_each_mutation_once();
+}
+
+TEST_P(ContinuedRows, HaveEachMutationOfACycleOnce) {
+  ASSERT_NO_FATAL_FAILURE(move_range_through({1, 0, 2, 1}));
+  expect_each_mutation_once();
+}
+
+INSTANTIATE_TEST_SUITE_P(LogGroupsAndFaults, ContinuedRows,
+                         testing::Combine(testing::Values(1U, 2U),
+                                          testing::Values(ContinuationFault::none,
+                                                          ContinuationFault::source_crash,
+                                                          ContinuationFault::source_power_loss,
+                                                          ContinuationFault::distributor_crash)));
 
 // The last commit before a move's end is on no disk of the destination until that persists again.
 class DeletionAfterAMove : public ReplayedDeletion {

@@ -183,6 +183,8 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   const std::string continuing_nodes =
       request_continuations(continuations, sources.find_nodes_of_teams(deferred_teams));
   if (!continuing_nodes.empty()) {
+    // A continuation may outlast both timeouts, and its node may restart at any time.
+    deadline_ = close_deadline_ = runtime.get_time() + timeout_;
     return report_wait(
         fmt::format("the copies on {} to read the later commits of moved rows", continuing_nodes));
   }
