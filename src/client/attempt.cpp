@@ -32,6 +32,7 @@ void Attempt::replace_timeouts(Duration timeout) {
 void Attempt::interrupt(Error error) {
   if (interruption_.has_value()) return;
   interruption_ = std::move(error);
+  if (claims_ != nullptr) claims_->release_claims(std::nullopt);
   while (!running_operations_.empty()) {
     running_operations_.front().scheduler->wake(running_operations_.front());
   }
@@ -76,6 +77,11 @@ Task<Status> Attempt::prepare_reads() {
       ErrorCode::transaction_too_old,
       "read version {} is below {}, before which the name {} may have belonged to another tenant",
       *read_version_, tenant_->min_read_version, escape_bytes(tenant_entry_->name));
+}
+
+Claims& Attempt::get_claims() {
+  if (claims_ == nullptr) claims_ = std::make_unique<Claims>(context_.transport);
+  return *claims_;
 }
 
 void Attempt::request_read_version() {
@@ -197,6 +203,10 @@ void Attempt::finish_commit(Status status) {
   CIRRUS_ASSERT(writes_.is_read_only() || status.is_ok() == commit_reply_.has_value());
   is_commit_started_ = true;
   commit_status_ = std::move(status);
+  if (claims_ != nullptr) {
+    claims_->release_claims(commit_reply_.has_value() ? std::optional(commit_reply_->version)
+                                                      : std::nullopt);
+  }
   commit_ended_.notify_all();
 }
 

@@ -8,6 +8,7 @@
 #include "client/database.h"
 #include "client/database_context.h"
 #include "client/read_options.h"
+#include "client/reads/claims.h"
 #include "client/writes/write_buffer.h"
 #include "runtime/block_cache.h"
 
@@ -139,6 +140,12 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   }
   void enable_system_key_reads() { can_read_system_keys_ = true; }
 
+  // Makes later snapshot range reads skip claimed rows, or ends that. The claims stay until the
+  // attempt ends.
+  void set_skip_claimed(bool is_enabled) { is_skipping_claimed_ = is_enabled; }
+  bool is_skipping_claimed() const { return is_skipping_claimed_; }
+  Claims& get_claims();
+
   // An attempt waits only while it has no read version that would age meanwhile.
   bool must_wait_for_quota_backlog() const {
     return tenant_ != nullptr && tenant_->quota_queue.has_backlog() &&
@@ -208,6 +215,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   bool is_version_set_ = false;
   bool is_version_required_ = false;
   bool can_read_system_keys_ = false;
+  bool is_skipping_claimed_ = false;
   bool is_commit_started_ = false;
   uint32_t running_read_count_ = 0;
   uint32_t admission_guard_count_ = 0;
@@ -216,6 +224,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   uint64_t request_window_ = UINT64_MAX;  // Bounds pending_request_count_.
   uint64_t served_request_count_ = 0;
   std::optional<QuotaQueue::Ticket> quota_ticket_;
+  std::unique_ptr<Claims> claims_;  // Null until get_claims().
   WriteBuffer writes_;
   Status write_status_;
   Status read_status_;

@@ -2,11 +2,13 @@
 
 #include "base/backoff.h"
 #include "base/checksum.h"
+#include "client/reads/claimed_reads.h"
 #include "client/reads/feed_reads.h"
 #include "client/reads/mapped_reads.h"
 #include "client/reads/reads.h"
 #include "client/reads/time_to_live_read.h"
 #include "client/watch_state.h"
+#include "client/writes/conflict_report.h"
 #include "protocol/feed_rows.h"
 
 namespace cirrus {
@@ -191,6 +193,10 @@ Task<Result<Bytes>> Transaction::get_key(KeySelector selector, Isolation isolati
 }
 
 Task<Result<RangeResult>> Transaction::get_range(KeyRange range, RangeOptions options) {
+  if (attempt_->is_skipping_claimed()) {
+    return get_range(KeySelector{std::move(range.begin)}, KeySelector{std::move(range.end)},
+                     options);
+  }
   Status range_status = check_range_bounds(range.begin, range.end, attempt_->get_readable_end());
   return run_read<RangeResult>(
       std::move(range_status), [this, range = std::move(range), options](Attempt& attempt) mutable {
@@ -205,8 +211,11 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
   return run_read<RangeResult>(
       std::move(range_status),
       [this, begin = std::move(begin), end = std::move(end), options](Attempt& attempt) mutable {
-        return client::read_selected_range(attempt, std::move(begin), std::move(end), options,
-                                           get_visible_writes(options.isolation));
+        const auto read = attempt.is_skipping_claimed() && options.isolation == Isolation::snapshot
+                              ? client::read_unclaimed_range
+                              : client::read_selected_range;
+        return read(attempt, std::move(begin), std::move(end), options,
+                    get_visible_writes(options.isolation));
       });
 }
 
@@ -220,6 +229,15 @@ Task<Result<MappedRangeResult>> Transaction::get_mapped_range(KeySelector begin,
                                          std::move(mapper), options,
                                          get_visible_writes(options.isolation));
       });
+}
+
+void Transaction::set_skip_claimed(bool is_enabled) { attempt_->set_skip_claimed(is_enabled); }
+
+void Transaction::set_claim_wait(Duration wait) {
+  if (wait >= 0s && wait <= kMaxClaimWait) return attempt_->get_claims().set_empty_wait(wait);
+  fail_attempt(make_error(ErrorCode::invalid_option_value,
+                          "claim wait {} ms is not from 0 to {} ms", wait / 1ms,
+                          kMaxClaimWait / 1ms));
 }
 
 Task<Result<ChangePage>> Transaction::read_changes(std::string feed, KeyRange positions,
@@ -390,6 +408,21 @@ Result<client::KeyWrite> Transaction::prepare_watch(BytesView key) {
   CIRRUS_RETURN_IF_ERROR(client::check_readable_key(key));
   CIRRUS_RETURN_IF_ERROR(check_key(key));
   return find_visible_write(key, Isolation::serializable);
+}
+
+KeyRangeList Transaction::get_read_conflict_ranges() const {
+  return attempt_->get_writes().get_request().read_ranges;
+}
+
+KeyRangeList Transaction::get_write_conflict_ranges() const {
+  return attempt_->get_writes().list_write_conflicts(attempt_->get_read_version().value_or(0));
+}
+
+Task<Result<KeyRangeList>> Transaction::find_conflicting_ranges() {
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
+  if (!attempt->has_conflicted()) co_return KeyRangeList();
+  co_return co_await attempt->run_interruptibly(client::find_conflicting_ranges(*attempt),
+                                                get_remaining_time());
 }
 
 size_t Transaction::get_approximate_size() const { return attempt_->get_writes().get_byte_size(); }

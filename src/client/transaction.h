@@ -97,6 +97,14 @@ class Transaction {
   // Watches that position, and adds no read conflict. The deletion of the feed is a change too.
   Watch watch_feed_head(std::string feed);
 
+  // For the consumers of a queue. This attempt's later snapshot range reads skip the rows that
+  // other such attempts have read and not finished with, and add a read conflict for each returned
+  // row. They wait while all rows are claimed.
+  void set_skip_claimed(bool is_enabled);
+  // Such a read also waits this long for a row, if the attempt has no read version yet. A value
+  // above 60 s fails the attempt.
+  void set_claim_wait(Duration wait);
+
   // Both describe recently committed data, whatever the read version.
   Task<Result<uint64_t>> estimate_range_size(KeyRange range);
   // Returns range.begin, the keys that divide the range into chunks, and range.end.
@@ -145,6 +153,14 @@ class Transaction {
 
   // Adds a read conflict as get() does. The watch becomes active when the transaction commits.
   Watch watch(Bytes key);
+
+  // The conflict ranges so far, in any order, and possibly overlapping.
+  KeyRangeList get_read_conflict_ranges() const;
+  KeyRangeList get_write_conflict_ranges() const;
+
+  // After not_committed, returns the read conflict ranges that may have been written since the read
+  // version. Returns none in any other state.
+  Task<Result<KeyRangeList>> find_conflicting_ranges();
 
   // The bytes of the mutations and conflict ranges so far.
   size_t get_approximate_size() const;

@@ -43,14 +43,20 @@ std::unique_ptr<Workload> make_small_workload(traffic::CatalogEntry entry, uint6
     options.max_time_to_live = 250ms * (1 << random.draw_between(0, 6));
     options.read_fraction = 0.5;
   }
+  if (options.data_model == traffic::DataModel::work_queue) {
+    options.key_count = uint64_t{1} << random.draw_between(0, 7);
+    options.max_queue_batch = random.draw_between(1, 5);
+    options.max_consumer_pause = 3s;
+  }
   return std::make_unique<traffic::TrafficWorkload>(options, load);
 }
 
 }  // namespace
 
 std::vector<std::string_view> get_workload_names() {
-  return {"random-operations", "tenant-mix", "hot-range",          "queue",       "list-append",
-          "wide-clear",        "watches",    "expensive-requests", "change-feed", "expiry"};
+  return {"random-operations", "tenant-mix", "hot-range", "queue",
+          "list-append",       "wide-clear", "watches",   "expensive-requests",
+          "change-feed",       "work-queue", "expiry"};
 }
 
 Result<std::unique_ptr<Workload>> make_workload(std::string_view name, uint64_t seed) {

@@ -59,6 +59,14 @@ def test_change_feed_passes_its_checks_through_the_loss_of_a_node(cluster):
     assert finish_bench(bench)["latency_ms"]["delivery"]["p50"] > 0
 
 
+def test_work_queue_passes_its_checks_through_the_loss_of_a_node(cluster):
+    bench = start_long_run(cluster, ("--workload", "work-queue", "--keys", 20))
+    cluster.kill_nodes(cluster.find_nodes("commit_proxy")[0], cluster.find_nodes("storage")[0])
+    cluster.start()
+    cluster.wait_until_healthy()
+    assert finish_bench(bench)["commits"] > 0
+
+
 def test_expiry_passes_its_checks_through_the_loss_of_a_node(cluster):
     bench = start_long_run(cluster, ("--workload", "expiry", "--clients", 50, "--ttl-ms", 1000))
     cluster.kill_nodes(cluster.find_nodes("commit_proxy")[0], cluster.find_nodes("storage")[0])

@@ -125,6 +125,8 @@ fdb_error_t fdb_database_set_option(FDBDatabase* database, FDBDatabaseOption opt
     handle->get_thread().post(
         Urgency::deferred,
         [handle, option](BytesView copy, BytesView) {
+          handle->reports_conflicting_keys |=
+              option == FDB_DB_OPTION_TRANSACTION_REPORT_CONFLICTING_KEYS;
           int& disable_count = handle->snapshot_read_your_writes_disable_count;
           if (option == FDB_DB_OPTION_SNAPSHOT_RYW_DISABLE) ++disable_count;
           if (option == FDB_DB_OPTION_SNAPSHOT_RYW_ENABLE) --disable_count;

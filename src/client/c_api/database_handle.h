@@ -12,6 +12,7 @@ struct DatabaseHandle : Handle {
   ClusterFile cluster_file;
   // Each disabling option adds 1, and each enabling one subtracts 1. Transactions start from it.
   int snapshot_read_your_writes_disable_count = 0;
+  bool reports_conflicting_keys = false;
   std::optional<Database> database;
 };
 

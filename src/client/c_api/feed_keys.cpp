@@ -46,15 +46,6 @@ Task<Result<RangeResult>> read_change_range(Transaction& transaction, SelectedRa
   co_return result;
 }
 
-Task<Result<std::optional<Bytes>>> read_change_key(Transaction& transaction, Bytes key,
-                                                   Isolation isolation) {
-  const Result<RangeResult> result = co_await read_change_range(
-      transaction, {{key}, KeySelector::first_greater_than(key), {.isolation = isolation}});
-  CIRRUS_CO_RETURN_IF_ERROR(result);
-  if (result->rows.empty()) co_return std::nullopt;
-  co_return Bytes(result->rows.begin()->value);
-}
-
 Task<Result<std::optional<Bytes>>> read_head_key(Transaction& transaction, Bytes key,
                                                  Isolation isolation) {
   Result<Bytes> head =

@@ -11,9 +11,6 @@ inline constexpr BytesView kChangesHeadPrefix = "\xff\xff/changes_head/";
 
 // Reads the feed of the begin key. Requires: that key begins with kChangesPrefix.
 Task<Result<RangeResult>> read_change_range(Transaction& transaction, SelectedRange range);
-// Requires: `key` begins with kChangesPrefix.
-Task<Result<std::optional<Bytes>>> read_change_key(Transaction& transaction, Bytes key,
-                                                   Isolation isolation);
 
 // Both require: `key` begins with kChangesHeadPrefix.
 Task<Result<std::optional<Bytes>>> read_head_key(Transaction& transaction, Bytes key,

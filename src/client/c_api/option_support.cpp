@@ -77,6 +77,7 @@ OptionSupport get_option_support(FDBDatabaseOption option) {
     case FDB_DB_OPTION_TRANSACTION_MAX_RETRY_DELAY:
     case FDB_DB_OPTION_TRANSACTION_SIZE_LIMIT:
     case FDB_DB_OPTION_TRANSACTION_BYPASS_UNREADABLE:
+    case FDB_DB_OPTION_TRANSACTION_REPORT_CONFLICTING_KEYS:
     case FDB_DB_OPTION_TRANSACTION_USED_DURING_COMMIT_PROTECTION_DISABLE:
       return OptionSupport::implemented;
     case FDB_DB_OPTION_USE_CONFIG_DATABASE:
@@ -90,8 +91,6 @@ OptionSupport get_option_support(FDBDatabaseOption option) {
     case FDB_DB_OPTION_TEST_CAUSAL_READ_RISKY:
     // Permit weaker guarantees, which are not used.
     case FDB_DB_OPTION_TRANSACTION_CAUSAL_READ_RISKY:
-    // Enable special keys whose reads fail with special_keys_no_module_found.
-    case FDB_DB_OPTION_TRANSACTION_REPORT_CONFLICTING_KEYS:
     // Always in effect.
     case FDB_DB_OPTION_TRANSACTION_INCLUDE_PORT_IN_ADDRESS:
     case FDB_DB_OPTION_TRANSACTION_AUTOMATIC_IDEMPOTENCY:
@@ -116,6 +115,7 @@ OptionSupport get_option_support(FDBTransactionOption option) {
     case FDB_TR_OPTION_SPECIAL_KEY_SPACE_ENABLE_WRITES:
     case FDB_TR_OPTION_BYPASS_UNREADABLE:
     case FDB_TR_OPTION_FIRST_IN_BATCH:
+    case FDB_TR_OPTION_REPORT_CONFLICTING_KEYS:
       return OptionSupport::implemented;
     case FDB_TR_OPTION_INITIALIZE_NEW_DATABASE:
     case FDB_TR_OPTION_BYPASS_STORAGE_QUOTA:
@@ -150,8 +150,7 @@ OptionSupport get_option_support(FDBTransactionOption option) {
     case FDB_TR_OPTION_TRANSACTION_LOGGING_MAX_FIELD_LENGTH:
     case FDB_TR_OPTION_SERVER_REQUEST_TRACING:
     case FDB_TR_OPTION_SPAN_PARENT:
-    // Enable special keys whose reads fail with special_keys_no_module_found.
-    case FDB_TR_OPTION_REPORT_CONFLICTING_KEYS:
+    // A range read of special keys stays within one module.
     case FDB_TR_OPTION_SPECIAL_KEY_SPACE_RELAXED:
     // Tuning hints.
     case FDB_TR_OPTION_COMMIT_ON_FIRST_PROXY:

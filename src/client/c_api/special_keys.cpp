@@ -10,8 +10,6 @@ constexpr BytesView kTenantMapPrefix = "\xff\xff/management/tenant/map/";
 constexpr BytesView kTenantMapEnd = "\xff\xff/management/tenant/map0";
 constexpr BytesView kShardBoundaryPrefix = "\xff/keyServers/";
 
-using Rows = std::map<Bytes, Bytes>;
-
 // Returns the part of `bound` after `prefix`, limited to the application's key space.
 Bytes remove_prefix(BytesView bound, BytesView prefix) {
   if (bound.starts_with(prefix)) return Bytes(std::min(bound.substr(prefix.size()), kUserKeyEnd));
@@ -25,26 +23,11 @@ KeyRange get_suffix_range(const SelectedRange& range, BytesView prefix) {
           remove_prefix(get_key_after(range.end.key), prefix)};
 }
 
-int64_t resolve_selector(const Rows& rows, const KeySelector& selector) {
+int64_t resolve_selector(const SpecialRows& rows, const KeySelector& selector) {
   const auto base =
       selector.or_equal ? rows.upper_bound(selector.key) : rows.lower_bound(selector.key);
   return std::clamp<int64_t>(std::distance(rows.begin(), base) + selector.offset - 1, 0,
                              std::ssize(rows));
-}
-
-// The rows are in memory already, so the byte limit is ignored.
-RangeResult select_rows(const Rows& rows, const SelectedRange& range) {
-  const int64_t begin = resolve_selector(rows, range.begin);
-  const int64_t end = std::max(begin, resolve_selector(rows, range.end));
-  std::vector<KeyValueView> selected;
-  std::for_each(std::next(rows.begin(), begin), std::next(rows.begin(), end),
-                [&](const auto& row) { selected.push_back({row.first, row.second}); });
-  if (range.options.is_reverse) std::ranges::reverse(selected);
-  RangeResult result;
-  result.has_more = range.options.row_limit != 0 && selected.size() > range.options.row_limit;
-  if (result.has_more) selected.resize(range.options.row_limit);
-  for (const KeyValueView& row : selected) result.rows.push_back(row);
-  return result;
 }
 
 nlohmann::json describe_bytes(BytesView bytes) {
@@ -68,6 +51,20 @@ Error make_no_module_error(ErrorCode code, BytesView key) {
 }
 
 }  // namespace
+
+RangeResult select_rows(const SpecialRows& rows, const SelectedRange& range) {
+  const int64_t begin = resolve_selector(rows, range.begin);
+  const int64_t end = std::max(begin, resolve_selector(rows, range.end));
+  std::vector<KeyValueView> selected;
+  std::for_each(std::next(rows.begin(), begin), std::next(rows.begin(), end),
+                [&](const auto& row) { selected.push_back({row.first, row.second}); });
+  if (range.options.is_reverse) std::ranges::reverse(selected);
+  RangeResult result;
+  result.has_more = range.options.row_limit != 0 && selected.size() > range.options.row_limit;
+  if (result.has_more) selected.resize(range.options.row_limit);
+  for (const KeyValueView& row : selected) result.rows.push_back(row);
+  return result;
+}
 
 Task<Result<std::optional<Bytes>>> SpecialKeys::get(DatabaseHandle& database,
                                                     Transaction& transaction, BytesView key,
@@ -176,7 +173,7 @@ Task<Result<RangeResult>> SpecialKeys::read_range(SpecialKeys keys, Transaction&
   const Result<std::vector<TenantInfo>> tenants =
       co_await keys.list_tenants(transaction, get_suffix_range(range, kTenantMapPrefix));
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
-  Rows rows;
+  SpecialRows rows;
   for (const Bytes& name : keys.created_names_) rows[concatenate(kTenantMapPrefix, name)];
   for (const TenantInfo& tenant : *tenants) {
     if (tenant.name == kDefaultTenantName || keys.is_deleted(tenant.name)) continue;
@@ -274,7 +271,7 @@ bool is_shard_boundary_range(const SelectedRange& range) {
 Task<Result<RangeResult>> read_shard_boundaries(Transaction& transaction, SelectedRange range) {
   const Result<std::vector<Bytes>> boundaries = co_await transaction.get_shard_boundaries();
   CIRRUS_CO_RETURN_IF_ERROR(boundaries);
-  Rows rows;
+  SpecialRows rows;
   for (const Bytes& key : *boundaries) rows[concatenate(kShardBoundaryPrefix, key)];
   co_return select_rows(rows, range);
 }

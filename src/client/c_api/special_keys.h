@@ -17,6 +17,11 @@ struct SelectedRange {
   RangeOptions options;
 };
 
+using SpecialRows = std::map<Bytes, Bytes>;
+
+// The rows are in memory already, so the byte limit is ignored.
+RangeResult select_rows(const SpecialRows& rows, const SelectedRange& range);
+
 // One attempt's view of the keys that FoundationDB's bindings use for administration:
 //
 //   \xff\xff/management/tenant/map/<name>   read, set to create, clear to delete

@@ -1,23 +1,11 @@
 #include "client/c_api/transaction_handle.h"
 
-#include "client/c_api/expiry_keys.h"
-#include "client/c_api/feed_keys.h"
 #include "client/c_api/option_values.h"
 
 using namespace cirrus;
 using namespace cirrus::c_api;
 
 namespace {
-
-// Runs work outside the transaction's keys, subject to its timeout and cancellation.
-template <typename Value>
-Task<Value> run_interruptibly(Transaction& transaction, Task<Value> task) {
-  std::optional<Value> result;
-  const Status status =
-      co_await transaction.run_interruptibly(store_result(std::move(task), result));
-  if (!result.has_value()) co_return status.get_error();
-  co_return *std::move(result);
-}
 
 Task<Result<std::optional<Bytes>>> read_absent_key() { co_return std::nullopt; }
 
@@ -85,6 +73,9 @@ void FDB_transaction::apply_option(FDBTransactionOption option, BytesView value)
       return transaction_->skip_next_write_conflict();
     case FDB_TR_OPTION_SPECIAL_KEY_SPACE_ENABLE_WRITES:
       return attempt_.special_keys.enable_writes();
+    case FDB_TR_OPTION_REPORT_CONFLICTING_KEYS:
+      attempt_.reports_conflicting_keys = true;
+      return;
     case FDB_TR_OPTION_SNAPSHOT_RYW_DISABLE:
       return add_snapshot_disable_count(1);
     case FDB_TR_OPTION_SNAPSHOT_RYW_ENABLE:
@@ -106,13 +97,17 @@ void FDB_transaction::apply_option(FDBTransactionOption option, BytesView value)
   transaction_->get_options() = options;
 }
 
+SpecialKeyContext FDB_transaction::get_special_key_context() {
+  return {*database_, *transaction_, attempt_.special_keys,
+          attempt_.reports_conflicting_keys || database_->reports_conflicting_keys,
+          attempt_.earlier_conflicting_ranges};
+}
+
 void FDB_transaction::add_mutation(const MutationView& mutation) {
   const auto& [type, key, value] = mutation;
   if (key.starts_with(kSpecialKeyPrefix) && (type != MutationType::clear_range || key <= value)) {
     if (!transaction_->check_usable().is_ok()) return;
-    const Status status = key == kTimeToLiveKey && type == MutationType::set
-                              ? write_time_to_live_key(*transaction_, value)
-                              : attempt_.special_keys.add_mutation(mutation);
+    const Status status = write_special_key(get_special_key_context(), mutation);
     if (!status.is_ok()) transaction_->fail_attempt(status.get_error());
     return;
   }
@@ -143,14 +138,7 @@ void FDB_transaction::apply_atomic(FDBMutationType type, BytesView key, BytesVie
 
 Task<Result<std::optional<Bytes>>> FDB_transaction::get(BytesView key, Isolation isolation) {
   if (key.starts_with(kSpecialKeyPrefix)) {
-    if (key.starts_with(kTimeToLivePrefix))
-      return read_time_to_live_key(*transaction_, Bytes(key), isolation);
-    if (key.starts_with(kChangesPrefix))
-      return read_change_key(*transaction_, Bytes(key), isolation);
-    if (key.starts_with(kChangesHeadPrefix))
-      return read_head_key(*transaction_, Bytes(key), isolation);
-    return run_interruptibly(*transaction_,
-                             attempt_.special_keys.get(*database_, *transaction_, key, isolation));
+    return read_special_key(get_special_key_context(), Bytes(key), isolation);
   }
   attempt_.has_reads = true;
   if (attempt_.can_read_system_keys && key >= kUserKeyEnd && key != kMetadataVersionKey) {
@@ -167,10 +155,7 @@ Task<Result<Bytes>> FDB_transaction::get_key(KeySelector selector, Isolation iso
 Task<Result<RangeResult>> FDB_transaction::get_range(SelectedRange range) {
   if (range.begin.key.starts_with(kSpecialKeyPrefix) &&
       range.end.key.starts_with(kSpecialKeyPrefix)) {
-    if (range.begin.key.starts_with(kChangesPrefix))
-      return read_change_range(*transaction_, std::move(range));
-    return run_interruptibly(*transaction_,
-                             attempt_.special_keys.get_range(*transaction_, std::move(range)));
+    return read_special_range(get_special_key_context(), std::move(range));
   }
   attempt_.has_reads = true;
   if (attempt_.can_read_system_keys && is_shard_boundary_range(range)) {
@@ -187,7 +172,7 @@ Task<Result<MappedRangeResult>> FDB_transaction::get_mapped_range(SelectedRange 
 }
 
 Watch FDB_transaction::watch(BytesView key) {
-  if (key.starts_with(kChangesHeadPrefix)) return watch_head_key(*transaction_, key);
+  if (key.starts_with(kSpecialKeyPrefix)) return watch_special_key(get_special_key_context(), key);
   return transaction_->watch(Bytes(key));
 }
 
@@ -205,6 +190,12 @@ Task<Status> FDB_transaction::commit() {
 }
 
 Task<Status> FDB_transaction::on_error(ErrorCode code) {
+  // As in FoundationDB, the retry can read the conflicting keys.
+  Result<KeyRangeList> conflicting_ranges = attempt_.earlier_conflicting_ranges;
+  if (attempt_.has_conflicted && get_special_key_context().reports_conflicting_keys) {
+    conflicting_ranges = co_await transaction_->find_conflicting_ranges();
+    CIRRUS_CO_RETURN_IF_ERROR(conflicting_ranges);
+  }
   const ErrorCode equivalent_code = get_equivalent_error(code);
   const Status status = co_await transaction_->on_error({equivalent_code, {}});
   if (status.has_error(equivalent_code)) co_return Error{code, {}};
@@ -219,5 +210,6 @@ Task<Status> FDB_transaction::on_error(ErrorCode code) {
   SpecialKeys special_keys = attempt_.special_keys.prepare_retry(attempt_.has_conflicted);
   begin_attempt();
   attempt_.special_keys = std::move(special_keys);
+  attempt_.earlier_conflicting_ranges = *std::move(conflicting_ranges);
   co_return Status();
 }

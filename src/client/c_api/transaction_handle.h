@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/c_api/special_keys.h"
+#include "client/c_api/special_key_modules.h"
 
 // Adds to a native Transaction what only the C ABI has: numbered options, special keys and old
 // API versions.
@@ -57,8 +57,10 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   // What on_error() and reset() discard.
   struct AttemptState {
     cirrus::c_api::SpecialKeys special_keys;
+    cirrus::KeyRangeList earlier_conflicting_ranges;
     int snapshot_read_your_writes_disable_count = 0;
     bool can_read_system_keys = false;
+    bool reports_conflicting_keys = false;
     bool has_reads = false;
     bool has_writes = false;
     bool has_conflicted = false;
@@ -68,6 +70,7 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   void free_memory() override { get_thread().recycle_object(this); }
   void apply_option(FDBTransactionOption option, cirrus::BytesView value);
   void begin_attempt();
+  cirrus::c_api::SpecialKeyContext get_special_key_context();
   void add_snapshot_disable_count(int increment);
 
   std::atomic<int64_t> committed_version_ = kNoVersion;

@@ -14,13 +14,6 @@ struct KeyCount {
   KeyRange covered;
 };
 
-// Returns the bound at which first_greater_or_equal has the selector's offset 1.
-Bytes get_base_key(KeySelector selector, BytesView readable_end) {
-  if (selector.or_equal && selector.key != readable_end) selector.key.push_back('\0');
-  selector.key.resize(truncate_bound(selector.key).size());
-  return std::move(selector.key);
-}
-
 // Counts `count` keys forward from `base_key`, or backward if negative, within `limits`. Adds no
 // conflict range.
 Task<Result<KeyCount>> count_keys(Attempt& attempt, BytesView base_key, int64_t count,
@@ -97,6 +90,12 @@ Task<Result<RangeResult>> resolve_and_read_range(Attempt& attempt, KeySelector b
 }
 
 }  // namespace
+
+Bytes get_base_key(KeySelector selector, BytesView readable_end) {
+  if (selector.or_equal && selector.key != readable_end) selector.key.push_back('\0');
+  selector.key.resize(truncate_bound(selector.key).size());
+  return std::move(selector.key);
+}
 
 Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Result<KeyWrite> write,
                                               Isolation isolation) {

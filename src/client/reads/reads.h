@@ -11,6 +11,9 @@ namespace cirrus::client {
 // The own writes that a read sees; null for none.
 using WriteSnapshot = std::shared_ptr<const WriteIndex>;
 
+// Returns the bound at which first_greater_or_equal has the selector's offset 1.
+Bytes get_base_key(KeySelector selector, BytesView readable_end);
+
 // Requires: for a serializable read, no write comes between finding `write` and the Task's start.
 Task<Result<std::optional<Bytes>>> read_value(Attempt& attempt, Bytes key, Result<KeyWrite> write,
                                               Isolation isolation);

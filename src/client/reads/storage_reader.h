@@ -38,6 +38,11 @@ class StorageReader {
 
   // Returns the replicas of the first shard of `target`, which is then in the cache.
   Task<Result<ReplicaSet*>> locate_shard(TenantShards& tenant, ShardTarget target);
+  static RangeMap<ReplicaSet*>::Entry find_shard(const TenantShards& tenant,
+                                                 const ShardTarget& target) {
+    return target.is_reverse ? tenant.shards.find_before(target.end)
+                             : tenant.shards.find(target.begin);
+  }
   // Returns null if that shard is not in the cache.
   static ReplicaSet* find_replicas(const TenantShards& tenant, const ShardTarget& target) {
     return find_shard(tenant, target).value;
@@ -76,11 +81,6 @@ class StorageReader {
   };
 
   static Reaction classify_error(const Error& error);
-  static RangeMap<ReplicaSet*>::Entry find_shard(const TenantShards& tenant,
-                                                 const ShardTarget& target) {
-    return target.is_reverse ? tenant.shards.find_before(target.end)
-                             : tenant.shards.find(target.begin);
-  }
   Duration get_hedge_delay(const Replica& replica) const;
 
   rpc::ConnectionState get_connection_state(const Replica& replica) const;

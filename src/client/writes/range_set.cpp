@@ -53,4 +53,10 @@ KeyRangeList RangeSet::to_list() const {
   return list;
 }
 
+KeyRangeList merge_ranges(const KeyRangeList& ranges) {
+  RangeSet merged;
+  for (const KeyRangeView& range : ranges) merged.insert(range.begin, range.end);
+  return merged.to_list();
+}
+
 }  // namespace cirrus::client

@@ -31,4 +31,7 @@ class RangeSet {
   Ranges ranges_;
 };
 
+// Returns the same keys as sorted ranges that do not touch.
+KeyRangeList merge_ranges(const KeyRangeList& ranges);
+
 }  // namespace cirrus::client

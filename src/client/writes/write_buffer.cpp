@@ -27,12 +27,6 @@ bool has_maximum_capacity(const MutationList& mutations) {
   return mutations.get_encoded().capacity() >= kMaxTransactionBytes;
 }
 
-KeyRangeList merge_ranges(const KeyRangeList& ranges) {
-  RangeSet merged;
-  for (const KeyRangeView& range : ranges) merged.insert(range.begin, range.end);
-  return merged.to_list();
-}
-
 // Drops each mutation of a key that a later mutation sets or clears.
 void remove_overwritten_mutations(CommitRequest& request) {
   struct ExpiringMutation : MutationView {
@@ -142,6 +136,17 @@ void WriteBuffer::add_mutation_conflict(const MutationView& mutation, Version re
   } else {
     add_write_conflict(mutation.key, get_key_after(mutation.key));
   }
+}
+
+KeyRangeList WriteBuffer::list_write_conflicts(Version read_version) const {
+  WriteBuffer copy;
+  copy.request_.write_ranges = request_.write_ranges;
+  if (request_.do_mutations_conflict) {
+    for (const MutationView& mutation : request_.mutations) {
+      copy.add_mutation_conflict(mutation, read_version);
+    }
+  }
+  return std::move(copy.request_.write_ranges);
 }
 
 void WriteBuffer::add_read_conflict(BytesView begin, BytesView end, const WriteIndex* writes) {

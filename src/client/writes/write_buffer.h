@@ -37,6 +37,8 @@ class WriteBuffer {
   void add_read_conflict(BytesView begin, BytesView end, const WriteIndex* writes);
   void add_read_conflict(BytesView key);
   void add_write_conflict(BytesView begin, BytesView end);
+  // Includes those that the mutations imply.
+  KeyRangeList list_write_conflicts(Version read_version) const;
 
   // Returns a snapshot of the writes so far, or null if there are none.
   std::shared_ptr<const WriteIndex> get_index(Version read_version);

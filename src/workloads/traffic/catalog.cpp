@@ -7,6 +7,7 @@
 #include "workloads/traffic/own_writes_traffic.h"
 #include "workloads/traffic/sequential_traffic.h"
 #include "workloads/traffic/table_traffic.h"
+#include "workloads/traffic/work_queue_traffic.h"
 
 namespace cirrus::traffic {
 
@@ -25,6 +26,9 @@ std::vector<CatalogEntry> get_catalog() {
       {"queue", "Producers and consumers of one queue", 2000,
        {.dataset = "queue", .tenant_count = 1, .key_count = kHotTableKeyCount,
         .mix = {{{enqueue, 1}, {dequeue, 1}}}, .max_queue_batch = 1}},
+      {"work-queue", "Consumers with skip_claimed move items from a queue's head to its tail", 64,
+       {.data_model = DataModel::work_queue, .dataset = "work-queue", .key_count = 10'000,
+        .max_queue_batch = 1}},
       {"list-append", "Multi-key reads and appends, checked for dependency cycles", 32,
        {.data_model = DataModel::list_append, .dataset = "list-append", .key_count = 64}},
       {"change-feed", "One writer and 1,000 subscribers of one change feed", 1001,
@@ -90,6 +94,7 @@ std::unique_ptr<Traffic> make_traffic(const TrafficOptions& options) {
   if (options.data_model == DataModel::expensive_requests) return make_expensive_traffic(options);
   if (options.data_model == DataModel::change_feed) return make_feed_traffic(options);
   if (options.data_model == DataModel::expiry) return make_expiry_traffic(options);
+  if (options.data_model == DataModel::work_queue) return make_work_queue_traffic(options);
   return make_table_traffic(options);
 }
 

@@ -15,6 +15,7 @@ enum class DataModel : uint8_t {
   own_writes,
   expensive_requests,
   expiry,
+  work_queue,
   change_feed
 };
 
@@ -75,6 +76,9 @@ struct TrafficOptions {
   // of this one to all of it; with 0, no key expires.
   Duration max_time_to_live = 10s;
   double read_fraction = 0.05;
+
+  // Of work-queue. Some consumers pause before they commit, so that their claims lapse.
+  Duration max_consumer_pause{};
 
   // Bounds one read of the loading and the audit, which must fit in the read window.
   uint32_t max_chunk_key_count = 2000;

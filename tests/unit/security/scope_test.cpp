@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/claim_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
 #include "protocol/log_messages.h"
@@ -107,6 +108,7 @@ class Scope : public testing::Test {
             call(storage_, GetRangeRequest{context, range}).to_status(),
             call(storage_, GetRangeRequest{context, range, 0, 0, true}).to_status(),
             call(storage_, WatchRequest{context, "key"}).to_status(),
+            call(storage_, ClaimRowsRequest{context, 1, range}).to_status(),
             call(storage_, EstimateSizeRequest{tenant, range}).to_status()};
   }
 

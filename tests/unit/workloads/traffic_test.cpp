@@ -81,6 +81,7 @@ TEST_F(TrafficTest, EveryWorkloadAcceptsCorrectStoreAndReusesItsData) {
   for (const CatalogEntry& entry : get_catalog()) {
     // These need the native client, so the simulator and the cluster tests run them.
     if (entry.options.data_model == DataModel::expensive_requests ||
+        entry.options.data_model == DataModel::work_queue ||
         entry.options.data_model == DataModel::expiry ||
         entry.options.data_model == DataModel::change_feed)
       continue;

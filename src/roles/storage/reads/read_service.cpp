@@ -74,6 +74,7 @@ void ReadService::add_handlers(rpc::Service& service) {
   service.add_handler(this, &ReadService::handle_find_outcome);
   service.add_handler(this, &ReadService::handle_estimate_size);
   service.add_handler(this, &ReadService::handle_watch);
+  claims_.add_handlers(service);
 }
 
 void ReadService::append_histograms(std::vector<Metric>& metrics) const {

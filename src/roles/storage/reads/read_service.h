@@ -4,6 +4,7 @@
 #include "cluster/quotas/tenant_slots.h"
 #include "cluster/status/duration_histogram.h"
 #include "protocol/expiry_messages.h"
+#include "roles/storage/reads/claim_service.h"
 #include "roles/storage/reads/size_estimator.h"
 #include "rpc/service.h"
 
@@ -85,6 +86,7 @@ class ReadService {
   TenantMeter meter_;
   TurnScheduler& turns_;
   SizeEstimator sizes_{state_, reader_};
+  ClaimService claims_{state_, reader_, meter_};
   FairSemaphore split_permits_{kMaxSplitRequestCount};
   TenantSlots read_slots_;
   TenantSlots watch_slots_;

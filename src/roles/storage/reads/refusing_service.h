@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "protocol/claim_messages.h"
 #include "protocol/expiry_messages.h"
 #include "protocol/moved_row_messages.h"
 #include "protocol/salvage_messages.h"
@@ -32,7 +33,7 @@ class RefusingService {
     service_.add_handler(this, &RefusingService::handle_continue_rows);
     former_copies.add_handlers(service_);
     refuse_requests<GetValueRequest, GetRangeRequest, GetTimeToLiveRequest, FindOutcomeRequest,
-                    EstimateSizeRequest, WatchRequest, RangeDigestRequest>();
+                    EstimateSizeRequest, WatchRequest, ClaimRowsRequest, RangeDigestRequest>();
   }
 
  private:

@@ -16,18 +16,22 @@ class WatchIndex {
   class Watch {
    public:
     // `key` must outlive the watch.
-    Watch(WatchIndex& index, BytesView key) : index_(index), key_(key) {}
+    Watch(WatchIndex& index, BytesView key) : subscriptions_(index.subscriptions_), key_(key) {}
+    // Watches [begin, end), which must outlive the watch. It may miss a change if another watched
+    // range begins and ends between `begin` and the changed key.
+    Watch(WatchIndex& index, BytesView begin, BytesView end)
+        : subscriptions_(index.range_subscriptions_), key_(begin), end_(end) {}
     Watch(const Watch&) = delete;
     Watch& operator=(const Watch&) = delete;
     ~Watch() {
-      if (position_.has_value()) index_.subscriptions_.erase(*position_);
+      if (position_.has_value()) subscriptions_.erase(*position_);
     }
 
     // Does nothing if the watch is subscribed. Otherwise it also adds `latest_version`, which must
     // include every change so far.
     void subscribe(Version latest_version) {
       if (position_.has_value()) return;
-      position_ = index_.subscriptions_.emplace(key_, this);
+      position_ = subscriptions_.emplace(key_, this);
       add_version(latest_version);
     }
 
@@ -39,7 +43,7 @@ class WatchIndex {
     }
 
     bool has_version() const { return first_version_ != kNever; }
-    Suspension wait_for_version() { return changed_.wait(); }
+    Suspension wait_for_version(Duration timeout = kNoTimeout) { return changed_.wait(timeout); }
 
     // Requires: has_version().
     Version take_version() {
@@ -51,22 +55,27 @@ class WatchIndex {
    private:
     friend class WatchIndex;
 
-    WatchIndex& index_;
+    std::multimap<BytesView, Watch*>& subscriptions_;
     BytesView key_;
+    BytesView end_;
     std::optional<std::multimap<BytesView, Watch*>::iterator> position_;
     Version first_version_ = kNever;
     Version last_version_ = 0;
     Condition changed_;
   };
 
-  bool has_subscriptions() const { return !subscriptions_.empty(); }
+  bool has_subscriptions() const {
+    return !subscriptions_.empty() || !range_subscriptions_.empty();
+  }
 
   void notify_key(BytesView key, Version version) {
     notify_while(key, version, [key](BytesView watched_key) { return watched_key == key; });
+    notify_ranges_before(range_subscriptions_.upper_bound(key), key, version);
   }
 
   void notify_range(BytesView begin, BytesView end, Version version) {
     notify_while(begin, version, [end](BytesView watched_key) { return watched_key < end; });
+    notify_ranges_before(range_subscriptions_.lower_bound(end), begin, version);
   }
 
  private:
@@ -79,7 +88,18 @@ class WatchIndex {
     }
   }
 
+  // Notifies the ranges before `position` for as long as they end after `key`.
+  void notify_ranges_before(std::multimap<BytesView, Watch*>::iterator position, BytesView key,
+                            Version version) {
+    while (position != range_subscriptions_.begin() && std::prev(position)->second->end_ > key) {
+      Watch& watch = *std::prev(position)->second;
+      range_subscriptions_.erase(*std::exchange(watch.position_, std::nullopt));
+      watch.add_version(version);
+    }
+  }
+
   std::multimap<BytesView, Watch*> subscriptions_;
+  std::multimap<BytesView, Watch*> range_subscriptions_;  // By their begin keys.
 };
 
 }  // namespace cirrus::storage

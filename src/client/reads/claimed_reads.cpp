@@ -1,0 +1,189 @@
+#include "client/reads/claimed_reads.h"
+
+#include "client/reads/claims.h"
+#include "protocol/feed_rows.h"
+
+namespace cirrus::client {
+namespace {
+
+// A request waits at the last shard of its range, and does not notice new rows in the others.
+constexpr Duration kMaxMultiShardWait = 1s;
+constexpr Duration kHeartbeatTimeout = 3 * kClaimHeartbeatInterval;
+
+// All clients ask the replicas in one order, so that one node knows all claims of a shard.
+Task<Result<ClaimResult>> claim_at_replicas(Attempt& attempt, const ReplicaSet& replica_set,
+                                            ClaimRowsRequest& request) {
+  DatabaseContext& context = attempt.get_context();
+  std::vector<Replica*> replicas = replica_set.get_replicas();
+  std::ranges::sort(replicas, {}, &Replica::get_endpoint);
+  const uint64_t hash = compute_checksum(encode_big_endian(request.context.tenant));
+  std::ranges::rotate(replicas, replicas.begin() + static_cast<ptrdiff_t>(hash % replicas.size()));
+  std::ranges::stable_partition(replicas, [now = context.runtime.get_time()](Replica* replica) {
+    return !replica->is_avoided(now);
+  });
+  Result<ClaimResult> result = Error{ErrorCode::wrong_shard, {}};
+  for (Replica* replica : replicas) {
+    request.claim_id = context.runtime.get_random().draw_bits();
+    const Instant send_time = context.runtime.get_time();
+    auto stream = context.transport.open_stream(replica->get_endpoint(), request);
+    result = co_await stream.read_next(context.options.max_hedge_delay);
+    if (result.is_ok()) replica->record_reply(send_time, context.runtime.get_time());
+    while (result.is_ok() && result->is_waiting) {
+      result = co_await stream.read_next(kHeartbeatTimeout);
+    }
+    if (result.is_ok() && !result->keys.empty()) {
+      attempt.get_claims().add_claim(replica->get_endpoint(), request.claim_id, std::move(stream),
+                                     result->keys);
+    }
+    if (result.is_ok() || result.has_error(ErrorCode::tenant_throttled) ||
+        StorageReader::is_permanent_for_shard(result.get_error())) {
+      break;
+    }
+    CIRRUS_PROBE("client asks another replica for a claim");
+    if (!result.has_error(ErrorCode::wrong_shard)) {
+      replica->record_failure(context.runtime.get_time());
+    }
+    if (request.wait_milliseconds.has_value()) {
+      const int64_t elapsed_milliseconds = (context.runtime.get_time() - send_time) / 1ms;
+      *request.wait_milliseconds -=
+          std::min<int64_t>(*request.wait_milliseconds, elapsed_milliseconds);
+    }
+  }
+  co_return result;
+}
+
+// Adds keys to the attempt's claims, and returns whether a limit has ended the scan.
+Task<Result<bool>> claim_rows(Attempt& attempt, KeyRange range, RangeOptions options,
+                              std::optional<Duration> wait) {
+  const Status bound = co_await attempt.bind_tenant();
+  CIRRUS_CO_RETURN_IF_ERROR(bound);
+  DatabaseContext& context = attempt.get_context();
+  TenantShards& tenant = *attempt.get_tenant();
+  ClaimRowsRequest request{.row_limit = options.row_limit,
+                           .byte_limit = options.byte_limit,
+                           .is_reverse = options.is_reverse};
+  for (bool has_relocated = false; !range.is_empty();) {
+    const ShardTarget target{range.begin, range.end, options.is_reverse};
+    const Result<ReplicaSet*> replicas = co_await context.storage.locate_shard(tenant, target);
+    CIRRUS_CO_RETURN_IF_ERROR(replicas);
+    const auto shard = StorageReader::find_shard(tenant, target);
+    request.context = {tenant.id, context.observation.version};
+    request.range = {Bytes(std::max<BytesView>(range.begin, shard.begin)),
+                     Bytes(std::min<BytesView>(range.end, shard.end))};
+    request.wait_milliseconds.reset();
+    if (wait.has_value() && request.range == range) request.wait_milliseconds = *wait / 1ms;
+    const Result<ClaimResult> result = co_await claim_at_replicas(attempt, **replicas, request);
+    if (result.has_error(ErrorCode::wrong_shard) && !std::exchange(has_relocated, true)) {
+      StorageReader::forget_shard(tenant, target);
+      continue;
+    }
+    CIRRUS_CO_RETURN_IF_ERROR(result);
+    if (result->is_limited) co_return true;
+    if (request.row_limit != 0) request.row_limit -= result->keys.size();
+    if (wait.has_value()) wait = std::min(*wait, kMaxMultiShardWait);
+    if (!result->keys.empty()) wait.reset();
+    if (options.is_reverse) {
+      range.end = request.range.begin;
+    } else {
+      range.begin = request.range.end;
+    }
+  }
+  co_return false;
+}
+
+Result<KeyWrite> find_write(const WriteSnapshot& writes, BytesView key) {
+  return writes == nullptr ? KeyWrite{} : writes->find_write(key);
+}
+
+// Returns the attempt's claimed keys in `range` that it has not cleared, in scan order.
+std::vector<Bytes> select_claimed_keys(const Claims& claims, const KeyRange& range,
+                                       const RangeOptions& options, const WriteSnapshot& writes) {
+  std::vector<Bytes> keys;
+  const auto end = claims.get_keys().lower_bound(range.end);
+  for (auto key = claims.get_keys().lower_bound(range.begin); key != end; ++key) {
+    const Result<KeyWrite> write = find_write(writes, *key);
+    if (!write.is_ok() || !write->is_independent || write->value.has_value()) keys.push_back(*key);
+  }
+  if (options.is_reverse) std::ranges::reverse(keys);
+  if (options.row_limit != 0 && keys.size() > options.row_limit) keys.resize(options.row_limit);
+  return keys;
+}
+
+Task<Result<KeyValueList>> read_keys(Attempt& attempt, const std::vector<Bytes>& keys,
+                                     const WriteSnapshot& writes) {
+  std::vector<Task<Result<std::optional<Bytes>>>> reads;
+  reads.reserve(keys.size());
+  for (const Bytes& key : keys) {
+    reads.push_back(read_value(attempt, key, find_write(writes, key), Isolation::snapshot));
+  }
+  const auto values = co_await run_all(std::move(reads));
+  KeyValueList rows;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    CIRRUS_CO_RETURN_IF_ERROR(values[index]);
+    if (values[index]->has_value()) rows.push_back({keys[index], **values[index]});
+  }
+  co_return rows;
+}
+
+Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
+                                              RangeOptions options, const WriteSnapshot& writes) {
+  if (range.end > kServerKeyBegin) range.end = kServerKeyBegin;
+  if (range.is_empty()) co_return RangeResult{};
+  attempt.require_read_version();
+  const Claims& claims = attempt.get_claims();
+  // An attempt with claims has work to do, and delays other consumers while it waits.
+  const bool has_claims = !claims.get_keys().empty();
+  const bool has_own_writes = writes != nullptr && writes->intersects(range.begin, range.end);
+  std::optional<Duration> wait;
+  if (!has_claims && !has_own_writes) {
+    // No row that arrives later would be visible at an existing read version.
+    wait = attempt.get_read_version().has_value() ? Duration() : claims.get_empty_wait();
+  }
+
+  Result<bool> is_limited = true;
+  const size_t held_count = select_claimed_keys(claims, range, options, writes).size();
+  if (options.row_limit == 0 || held_count < options.row_limit) {
+    RangeOptions limits = options;
+    if (limits.row_limit != 0) limits.row_limit -= held_count;
+    is_limited = co_await claim_rows(attempt, range, limits, wait);
+    if (is_limited.is_ok() && claims.get_keys().empty() && wait == 0s &&
+        !attempt.get_read_version().has_value()) {
+      // The node may lag behind a push. The next claim names this version, and so waits for it.
+      const Future<Result<Version>> request =
+          attempt.get_context().read_versions.request_read_version();
+      const Result<Version>& version = co_await request;
+      CIRRUS_CO_RETURN_IF_ERROR(version);
+      is_limited = co_await claim_rows(attempt, range, limits, wait);
+    }
+  }
+  const std::vector<Bytes> keys = select_claimed_keys(claims, range, options, writes);
+  Result<KeyValueList> rows = co_await read_keys(attempt, keys, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(rows);
+  if (!rows->empty()) co_return RangeResult{*std::move(rows), !is_limited.is_ok() || *is_limited};
+  if (has_claims && is_limited.is_ok() && keys.empty()) co_return RangeResult{};
+
+  // Only a read at the read version can show that the range is empty. It also reports any error.
+  CIRRUS_PROBE("a read with skip_claimed continues without a claim");
+  co_return co_await read_range(attempt, std::move(range), options, writes);
+}
+
+}  // namespace
+
+Task<Result<RangeResult>> read_unclaimed_range(Attempt& attempt, KeySelector begin, KeySelector end,
+                                               RangeOptions options, WriteSnapshot writes) {
+  const BytesView readable_end = attempt.get_readable_end();
+  Task<Result<RangeResult>> read =
+      begin.offset == 1 && end.offset == 1
+          ? claim_and_read_rows(
+                attempt, {get_base_key(begin, readable_end), get_base_key(end, readable_end)},
+                options, writes)
+          : read_selected_range(attempt, begin, end, options, writes);
+  Result<RangeResult> result = co_await read;
+  CIRRUS_CO_RETURN_IF_ERROR(result);
+  for (const KeyValueView& row : result->rows) {
+    attempt.get_writes().add_read_conflict(row.key, get_key_after(row.key), writes.get());
+  }
+  co_return result;
+}
+
+}  // namespace cirrus::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "protocol/claim_messages.h"
+#include "rpc/transport.h"
+
+namespace cirrus::client {
+
+// The claims that one attempt holds at storage nodes. Closing its stream releases a claim.
+class Claims {
+ public:
+  explicit Claims(rpc::Transport& transport) : transport_(transport) {}
+
+  // How long a read waits for a row while its range has none.
+  Duration get_empty_wait() const { return empty_wait_; }
+  void set_empty_wait(Duration empty_wait) { empty_wait_ = empty_wait; }
+
+  const std::set<Bytes>& get_keys() const { return keys_; }
+
+  void add_claim(rpc::Endpoint replica, uint64_t claim_id, rpc::Stream<ClaimResult> stream,
+                 const std::vector<Bytes>& keys) {
+    claims_.push_back({std::move(replica), claim_id, std::move(stream)});
+    keys_.insert(keys.begin(), keys.end());
+  }
+
+  // `commit_version` is set if the attempt has committed writes.
+  void release_claims(std::optional<Version> commit_version) {
+    if (commit_version.has_value()) {
+      for (const Claim& claim : claims_) {
+        transport_.send(claim.replica, ClaimCommittedMessage{claim.id, *commit_version});
+      }
+    }
+    claims_.clear();
+  }
+
+ private:
+  struct Claim {
+    rpc::Endpoint replica;
+    uint64_t id = 0;
+    rpc::Stream<ClaimResult> stream;
+  };
+
+  rpc::Transport& transport_;
+  Duration empty_wait_{};
+  std::vector<Claim> claims_;
+  std::set<Bytes> keys_;
+};
+
+}  // namespace cirrus::client
