@@ -128,3 +128,26 @@ of its waker when no core is idle. Clients on other machines cannot do that, whi
 A process that exited during handshakes, without `fdb_stop_network`, crashed in 3 of 10 runs, and in 7 of 10 with workers of low
 priority. Without OpenSSL's exit handler it crashed in none of 30. If the application has initialized OpenSSL before it loads the
 library, the handler stays.
+
+## After a restart of the cluster
+
+`connection_storm.py --restart` stops and starts every node. With 16,000 clients in 16 processes on four loaded cores, the servers answered about 35,000 handshakes in the first 24 s, and 111
+clients had committed by then. Each client needs three or four connections, and all clients competed for all of them at once, so most finished near the end. The counts come from a preloaded library that logged each hello.
+
+| Option | Assessment |
+|---|---|
+| Session resumption | Not built. Tickets would have to survive a restart of the server, and each use would need its own checks of expiry and revocation. |
+| The workers take the newest step first | Not built. Older handshakes would time out at the server. |
+| One limit for all of a process's handshakes | Not built. A silent address would hold every slot. |
+| A limit for each address, served in the order of the databases | Chosen (`rpc/tls/handshake_gate.h`). |
+
+Clients that have committed since the restart, of 8,000 in eight processes on four cores. These are single runs at load averages of 40 to 90, so only their shapes are comparable.
+
+| Seconds | 4 | 8 | 12 | 16 | 20 | All after |
+|---|---|---|---|---|---|---|
+| Before | 0 | 26 | 172 | 1,178 | 2,491 | 36 s |
+| After | 37 | 887 | 2,469 | 3,777 | 5,066 | 28 s |
+
+The gate does nothing for clients that each have a process. Their handshakes wait in the servers' queues as before.
+
+**Open.** While all nodes are down, each client tries about 15 connections a second for the first seconds.
