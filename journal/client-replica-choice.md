@@ -36,3 +36,21 @@ On the slice a client sends about 4 reads a second to each replica, with latenci
 500 µs, and the next sample then replaced the mean, so by reading, the ratio of two was often met by noise. The mean now never resets,
 and the hashed replica is judged by the lowest of its last four samples. `ReplicaChoice.LightClientKeepsToTheHashedReplicaDespiteNoise`
 models that client, and requires that under 1% of its reads are diverted. The effect on cache hits was not measured by itself.
+
+## Hedges under overload
+
+With storage as the limit, three times the capacity gave 61 to 67% of the peak. The set-up here is the disk mix with 3 million keys, all seven servers on one core and 24 client
+processes on three. It alternates a closed loop of 768 transactions with an open loop of 30,000 at three times its rate, for 10 s each. The machine's load average was about 110,
+so **the counts are the evidence, and the rates are not**. The first closed loop after loading is omitted, because the engines were still writing.
+
+| Client | Loop | Storage reads for each transaction | Engine reads for each transaction | Commits/s |
+|---|---|---|---|---|
+| Before | Closed | 1.244 | 0.74 | 14,554 |
+| Before | Three times | 1.302, 1.301 | 0.85, 0.81 | 13,215, 11,969 |
+| After | Closed | 1.237, 1.234 | 0.80, 0.70 | 11,413, 11,369 |
+| After | Three times | 1.239, 1.228, 1.226 | 0.79, 0.71, 0.73 | 11,272, 13,264, 13,559 |
+
+The further reads were hedges, which go to a replica that does not cache the key. A hedge that overtakes is refunded, so the budget of a tenth bounds little when all replicas
+have queues, and the overtaken replica then loses all its keys for 0.1 s or more. A client with a backlog now hedges only if the replica is silent.
+
+A first reproduction in memory gave 63%, but its closed loop ran before the first flush. Alternating the loops there gave 67 to 99%, with too much drift to compare clients.

@@ -39,6 +39,7 @@ class ReadAdmission {
 
   uint32_t get_granted_count() const { return granted_count_; }
   uint32_t get_limit() const { return limit_; }
+  bool has_backlog() const { return !waiting_tenants_.empty(); }
 
   // `granted_count` is the value of get_granted_count() when the read was sent.
   void record_latency(uint32_t granted_count, Duration latency, Instant now);

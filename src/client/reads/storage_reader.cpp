@@ -113,13 +113,15 @@ bool StorageReader::is_overdue(const Replica& replica, Instant send_time) const 
 }
 
 // If the client's own link delays the replies, each hedge delays them further. A replica that has
-// failed or is silent is not subject to the budget.
+// failed or is silent is not subject to the budget. While attempts wait for an overloaded team, a
+// hedge to avoid a replica that still replies would only take the turn of another read.
 bool StorageReader::admit_hedge(ReplicaSet& replicas, const Replica& replica,
                                 Instant send_time) const {
   const Instant now = runtime_.get_time();
   const Duration silence = now - std::max(send_time, replica.get_reply_time());
-  return replica.is_avoided(now) || silence >= options_.max_hedge_delay ||
-         replicas.try_charge_hedge();
+  if (replica.is_avoided(now) || silence >= options_.max_hedge_delay) return true;
+  const bool is_replying = silence < get_hedge_delay(replica);
+  return !(is_replying && replicas.get_admission().has_backlog()) && replicas.try_charge_hedge();
 }
 
 Suspension StorageReader::back_off(uint32_t failure_count) {

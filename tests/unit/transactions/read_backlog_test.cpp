@@ -1,4 +1,6 @@
 #include "client/reads/read_admission.h"
+#include "protocol/storage_messages.h"
+#include "simulator/cluster/message_tap.h"
 #include "simulator/scenarios/fleet_layout.h"
 #include "unit/transactions/transaction_fixture.h"
 
@@ -37,6 +39,45 @@ TEST_P(LogOutageBacklog, ThroughputReturns) {
   const RunResult result = run.make_result();
   EXPECT_GT(result.measurements.at("recovered_commits_per_second"), 0.9 * kTransactionsPerSecond);
   EXPECT_EQ(result.violations, std::vector<std::string>());
+}
+
+// The replies saturate a link. One disk read in twenty is slow enough for a hedge.
+TEST(StorageOverload, ClientWithABacklogSendsFewHedges) {
+  constexpr size_t kReadCount = 8000;
+  MessageTap tap;
+  size_t request_count = 0;
+  tap.subscribe<GetValueRequest>(TapPoint::request_received,
+                                 [&](const auto& /*call*/) { ++request_count; });
+  SimulatedCluster cluster(1, {.machines = {3, {kStatelessOnly, kLogOnly, kStorageOnly}},
+                               .coordinator_count = 3,
+                               .database = {.are_first_reads_speculative = false},
+                               .tap = &tap});
+  World& world = cluster.get_world();
+  Transaction writer(cluster.get_database());
+  for (size_t index = 0; index < kReadCount; ++index)
+    writer.set(fmt::format("key{}", index), Bytes(1000, 'v'));
+  ASSERT_TRUE(cluster.run(writer.commit()).is_ok());
+  world.run_for(120s);
+  for (Process* node : cluster.find_roles(RoleKind::storage)) node->restart();
+  world.run_for(5s);
+  ASSERT_TRUE(cluster.get_value("key").is_ok());
+  for (Process* node : cluster.find_roles(RoleKind::storage)) {
+    node->get_device().read_delay = {0.05, 400ms};
+  }
+  world.get_network().limit_bandwidth(cluster.get_client(), 1'000'000);
+  request_count = 0;
+  std::deque<Transaction> transactions;
+  std::vector<Future<Result<std::optional<Bytes>>>> reads;
+  while (reads.size() < kReadCount) {
+    Transaction& transaction = transactions.emplace_back(cluster.get_database());
+    reads.push_back(
+        world.start(cluster.get_client(), transaction.get(fmt::format("key{}", reads.size()))));
+  }
+  for (const auto& read : reads) {
+    ASSERT_TRUE(world.run_until([&] { return read.is_ready(); }, 60s));
+    ASSERT_TRUE(read.get_value().is_ok());
+  }
+  EXPECT_LT(request_count, kReadCount + kReadCount / 100);
 }
 
 class ReadBacklog : public TransactionFixture {
