@@ -131,7 +131,7 @@ library, the handler stays.
 
 ## After a restart of the cluster
 
-`connection_storm.py --restart` stops and starts every node. With 16,000 clients in 16 processes on four loaded cores, the servers answered about 35,000 handshakes in the first 24 s, and 111
+`connection_storm.py --restart` stops and starts every node. With 16,000 clients in 16 processes on four loaded cores, the servers answered about 29,000 handshakes in the first 24 s, and 111
 clients had committed by then. Each client needs three or four connections, and all clients competed for all of them at once, so most finished near the end. The counts come from a preloaded library that logged each hello.
 
 | Option | Assessment |
@@ -150,4 +150,4 @@ Clients that have committed since the restart, of 8,000 in eight processes on fo
 
 The gate does nothing for clients that each have a process. Their handshakes wait in the servers' queues as before.
 
-**Open.** While all nodes are down, each client tries about 15 connections a second for the first seconds.
+**Open.** While all nodes are down, each client tries 6 to 18 connections a second for the first seconds.
