@@ -100,6 +100,13 @@ TEST_F(RoleDemandTest, PollingForHotKeysIsNoCpuLoad) {
   EXPECT_FALSE(run_cpu_load(1, 20s).has_sequencer_node);
 }
 
+TEST_F(RoleDemandTest, PollingForHotKeysKeepsTheCounts) {
+  add_stateless_nodes(1);
+  EXPECT_EQ(run_cpu_load(1.5, 3s).commit_proxies, 2);
+  reports[1].is_polling = true;
+  EXPECT_EQ(run_cpu_load(1.5, 3 * options.demand_retention).commit_proxies, 2);
+}
+
 TEST_F(RoleDemandTest, HandshakesAreNoCpuLoad) {
   add_stateless_nodes(1);
   for (int step = 0; step < 100; ++step) {

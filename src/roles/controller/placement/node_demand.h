@@ -17,6 +17,8 @@ class NodeDemand {
 
   // Adds work that would occupy one node for `seconds`.
   void add_work(double seconds) { work_seconds_ += seconds; }
+  // Call it for work that cannot be measured. The count then does not fall.
+  void record_unknown_work() { last_needed_time_ = sample_time_; }
   void advance_clock(Duration now);
   // Rises now if the last two or more samples have exceeded the count.
   void adopt_excess_load();

@@ -69,7 +69,13 @@ void RoleDemand::record_traffic(const RoleHealth& previous, const RoleHealth& ro
 // The time of a node with several roles counts for the first kind below that it has.
 void RoleDemand::record_cpu_time(const NodeReport& previous, const NodeReport& report) {
   // The threads of a storage engine would hide the event loop's share of the CPU time.
-  if (report.is_polling || report.storage.has_value()) return;
+  if (report.storage.has_value()) return;
+  if (report.is_polling) {
+    for (NodeDemand* demand : {&read_version_cpu_, &commit_cpu_, &resolver_cpu_, &log_cpu_}) {
+      demand->record_unknown_work();
+    }
+    return;
+  }
   const Duration cpu_time = report.cpu_time - previous.cpu_time;
   const Duration background_time = report.background_cpu_time - previous.background_cpu_time;
   if (cpu_time <= 0s || report.boot_id != previous.boot_id) return;
