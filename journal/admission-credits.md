@@ -67,3 +67,18 @@ and of the background page faults were not measured apart.
 - 500 seeds with `tenant_flood`, 401 with `delayed_cold_reads`, 301 with `memory_pressure` and 301 with `expensive-requests` passed.
 - With one stateless node the peak is a quarter below that of 0.1.0. I suspected the credits, but 67671d2 has the same loss (144,000/s against 226,000, and 151,000 now).
   Admission takes about 4% of that node's time.
+
+## A light neighbor
+
+A neighbor with 50 commits a second kept a writer of 500-byte commits at the base credit and the full pause, which cut it from 73,000 to 13,000 a second. The pause and the credit now scale with the work of the neighbors.
+Each row is one run of `sequential-keys` on four cores of a busy machine.
+
+| Change | Share of the writer's rate alone | The neighbor's p50 (ms) |
+|---|---|---|
+| The pause scales | 39% | 3.8 |
+| Also a credit of what storage applies in 4 ms | 39% | 4.5 |
+| In 8 ms | 86% | 4.4 |
+
+The credit is a fixed point: it grows only while a cycle takes less than that time. 10 ms were chosen, and kept 98 to 111% of 128,000 to 141,000 a second in six runs on an idle 32-core machine. The neighbor's latency was not measured there.
+Bulk commits keep the full pause, because one can exceed the credit. So does a writer on slow storage, which `FloodOfSmallCommitsHasAWindowOnlyBesideAnotherTenant` showed to be necessary.
+The cost is that tenants who mostly read get less protection from a flood of small commits; that was not measured.

@@ -1,6 +1,6 @@
 # The processes that a commit waits for
 
-State: the wait is reproduced in the simulator. The design below is not built.
+State: the wait is reproduced in the simulator. The group count now [follows the load](role-counts.md), and one group needs no relays. The designs below are not built.
 
 ## Problem
 
@@ -151,7 +151,7 @@ Paths are below `src/`.
 4. Add a directory for the relay role, with a class without I/O that asserts invariants 1, 2 and 5, and host it in `node/`.
 5. Choose sources in `cluster/streams/stream_cursor.cpp` and `cluster/streams/stream_cursor_failover.cpp`. Storage passes its member index.
 6. In `roles/controller/placement/`, place one partition for each 24 teams, and no relay below that size. Derive the group count from the logs' byte rate, with
-   hysteresis as in `proxy_demand.cpp`. The threshold needs a measurement; the real 40 MB/s must fit one group. Free log space must count too, since one group retains five times the bytes.
+   hysteresis as in `node_demand.cpp`. The threshold needs a measurement; the real 40 MB/s must fit one group. Free log space must count too, since one group retains five times the bytes.
 7. Draw relays in ordinary seeds, and crash and pause them. Compare each relayed batch with the log's in `simulator/checks/`. Seed three bugs: a gap that keeps the
    cache, a relay that serves an ended generation, and a relay error that counts as a trim. Then time dependent reads, watches, hot keys and recovery.
 

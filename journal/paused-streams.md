@@ -94,6 +94,9 @@ The goal of 5 cores is missed by 6.5. By the counts above:
 
 It is not known why 5% of the first reads miss there, against 1% with 30 nodes. Recovery time was checked only in the simulator: the longest outage of 1,000 seeds was 2.4 s.
 
+`libfdb_c.so` of 0.3.0 ran `tenant-mix` at 3,000/s, `list-append` and `queue` together for 24 s on real processes with paused streams, while one log was killed and another was frozen. All checks and audits passed,
+and the longest gap between commits of `tenant-mix` was 0.19 s. That run had no watches. [Role counts](role-counts.md) continues the first two rows.
+
 ## Failures during the work
 
 - Seeds 5135 and 5967 failed the checks of `recover` on a build based on 6a1b824e: a loss listed tenants that a former member held, and rows were lost just after shard moves. Neither was diagnosed.

@@ -45,3 +45,8 @@ after 50 ms, and one log then decided. A resumed controller would keep that wind
 
 The same shift showed that a controller resigned every 20 s while it waited for an operator's choice between two histories, so that `status` briefly lacked
 the advice. It now keeps its term.
+
+## Review
+
+A model that had not written the confirmation read it against this page, and found no defect: a timeout or a closed log fails it, and each role records a version in the turn in which it sends it.
+A witness proves only that it has kept running, so one without a transaction role may know of no commit, which is the limit that the guarantees state. The review ran no new test.
