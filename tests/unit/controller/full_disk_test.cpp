@@ -270,6 +270,8 @@ class UnconfirmedLogOnFullDisk : public RetiredLogOnFullDisk {
     for (int step = 0; step < 50; ++step) {
       get_world().run_for(3s);
       ASSERT_TRUE(has_retired_log());
+      // Each new attempt passes the earlier phases in about 2 ms.
+      if (get_recovery_phase() != RecoveryPhase::recruit) get_world().run_for(10ms);
       ASSERT_EQ(get_recovery_phase(), RecoveryPhase::recruit);
       ASSERT_TRUE(has_problem(
           fmt::format("disk space for the log on {}; free space there, or add a log node",
