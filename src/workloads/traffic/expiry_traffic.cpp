@@ -13,6 +13,7 @@ constexpr size_t kMaxClientCount = 1 << 16;
 constexpr uint64_t kClientsPerPoller = 16;
 constexpr Duration kPollInterval = 50ms;
 constexpr double kPlainSetProbability = 0.05;
+constexpr double kHalfTimeProbability = 0.05;
 constexpr double kSkippedConflictProbability = 0.05;
 // The audit waits for no longer time to live, and for no longer beyond it.
 constexpr Duration kMaxAuditWait = 60s;
@@ -63,11 +64,9 @@ class ExpiryClient final : public TrafficClient {
     if (!is_poller_) index_ = first_index_ + random.draw_below(options_.key_count);
     is_writing_ = is_poller_ ? !is_expiring() : !random.draw_boolean(options_.read_fraction);
     if (!is_writing_) return {};
-    const int64_t max_milliseconds = options_.max_time_to_live / 1ms;
     const bool is_plain = !is_poller_ && random.draw_boolean(kPlainSetProbability);
     const Duration time_to_live =
-        1ms *
-        (max_milliseconds - static_cast<int64_t>(random.draw_below(max_milliseconds / 2 + 1)));
+        options_.max_time_to_live / 1ms / (random.draw_boolean(kHalfTimeProbability) ? 2 : 1) * 1ms;
     get_session() = {get_session().sequence + 1, is_plain ? 0s : time_to_live, get_time()};
     return {.is_writing = true};
   }

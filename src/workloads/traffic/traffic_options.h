@@ -72,8 +72,8 @@ struct TrafficOptions {
   Duration feed_retention = 1h;
   Duration max_subscriber_pause{};  // Some subscribers pause, and so fall behind the retention.
 
-  // Of expiry, where `key_count` is that of one client. Each write draws a time to live from half
-  // of this one to all of it; with 0, no key expires.
+  // Of expiry, where `key_count` is that of one client. A few writes have half of this time to
+  // live, or none; with 0, no key expires.
   Duration max_time_to_live = 10s;
   double read_fraction = 0.05;
 

@@ -30,10 +30,12 @@ class DeadlineIndex {
   void untrack_tenant(TenantId tenant);
 
   // These three ignore the keys of untracked tenants.
-  void record_set(BytesView key, BytesView stored_value) {
-    if (tenants_.empty()) return;
-    const UnixTime deadline = StoredValue::decode(stored_value).deadline;
-    if (deadline != kNoDeadline) add_key(key, deadline);
+
+  // The entry that covers the `previous_deadline` of the row covers any later one too, so a usual
+  // renewal needs no lookup. Pass kNoDeadline if it is unknown.
+  void record_set(BytesView key, UnixTime deadline, UnixTime previous_deadline) {
+    ++set_count_;
+    if (previous_deadline == kNoDeadline || deadline < previous_deadline) add_key(key, deadline);
   }
   void add_key(BytesView key, UnixTime deadline);
   void add_unscanned_range(const KeyRange& range);
@@ -46,6 +48,7 @@ class DeadlineIndex {
   // and then one unscanned range. The caller must add again whatever it does not clear.
   std::vector<KeyRange> take_due_ranges(TenantId tenant, UnixTime time, size_t max_row_count);
 
+  uint64_t get_set_count() const { return set_count_; }
   size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
@@ -70,6 +73,7 @@ class DeadlineIndex {
 
   size_t max_bytes_;
   size_t memory_bytes_ = 0;
+  uint64_t set_count_ = 0;
   std::map<TenantId, Tenant> tenants_;
   std::set<TenantId> pending_tenants_;
 };

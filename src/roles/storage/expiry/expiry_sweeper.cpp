@@ -16,8 +16,13 @@ constexpr Duration kRequestTimeout = 2s;
 constexpr size_t kMaxSweepCount = 64;
 constexpr size_t kMaxCommitKeyCount = 256;
 constexpr size_t kMaxCommitKeyBytes = 64 * kKibibyte;
+constexpr size_t kSliceRangeCount = 64;
 constexpr ScanLimits kScanLimits{2048, kMebibyte};
-constexpr double kClearsPerSecond = 20'000;
+// The pace also grows with the rate of sets, or a steady load could outrun the sweeps.
+constexpr double kMinClearsPerSecond = 20'000;
+constexpr double kClearsPerSet = 2;
+constexpr Duration kSetRateWindow = 2s;
+constexpr double kMaxSweepKeyCount = 16'384;
 // What reading a row, and each KiB of it, costs in clears.
 constexpr double kReadCost = 0.125;
 
@@ -59,6 +64,16 @@ Task<> ExpirySweeper::track_tenants() {
   }
 }
 
+void ExpirySweeper::measure_set_rate() {
+  const uint64_t set_count = state_.deadlines.get_set_count();
+  const Duration interval = get_time() - std::exchange(sample_time_, get_time());
+  const double window_seconds = to_seconds(kSetRateWindow);
+  const auto new_count =
+      static_cast<double>(set_count - std::exchange(sampled_set_count_, set_count));
+  sets_per_second_ =
+      (sets_per_second_ * window_seconds + new_count) / (window_seconds + to_seconds(interval));
+}
+
 Duration ExpirySweeper::get_sweep_delay(TenantId tenant) const {
   const Team* team = state_.context.metadata.get_metadata().find_team(state_.team);
   const TeamMember* member = team == nullptr ? nullptr : team->find_member(state_.context.node.id);
@@ -72,6 +87,7 @@ Task<> ExpirySweeper::schedule_sweeps() {
   const DeadlineIndex& index = state_.deadlines;
   while (true) {
     while (!index.has_tracked_tenants()) co_await tenant_tracked_.wait();
+    measure_set_rate();
     const std::optional<TimeBounds> now =
         index.get_pending_tenants().empty() ? std::nullopt : state_.clock.find_time();
     std::vector<std::pair<TenantId, UnixTime>> due_tenants;
@@ -99,9 +115,12 @@ Task<> ExpirySweeper::schedule_sweeps() {
 }
 
 Task<> ExpirySweeper::sweep_tenant(TenantId tenant, UnixTime due_time) {
-  Sweep sweep{tenant, due_time};
+  const double extra_key_count = kClearsPerSet * sets_per_second_ * to_seconds(kPollInterval);
+  Sweep sweep{
+      tenant, due_time,
+      static_cast<size_t>(std::min(kMaxCommitKeyCount + extra_key_count, kMaxSweepKeyCount))};
   co_await sweep_ranges(sweep,
-                        state_.deadlines.take_due_ranges(tenant, due_time, kMaxCommitKeyCount), 0);
+                        state_.deadlines.take_due_ranges(tenant, due_time, sweep.max_key_count), 0);
   if (sweep.has_failed) co_await sleep_for(kFailureDelay);
   // The conflict may be with another member's sweep, to which this one then yields.
   if (sweep.has_conflicted) co_await sleep_for(get_sweep_delay(tenant));
@@ -111,7 +130,8 @@ Task<> ExpirySweeper::sweep_tenant(TenantId tenant, UnixTime due_time) {
 
 void ExpirySweeper::charge_rows(double row_count) {
   next_sweep_time_ =
-      std::max(next_sweep_time_, get_time()) + from_seconds(row_count / kClearsPerSecond);
+      std::max(next_sweep_time_, get_time()) +
+      from_seconds(row_count / (kMinClearsPerSecond + kClearsPerSet * sets_per_second_));
 }
 
 Task<> ExpirySweeper::sweep_ranges(Sweep& sweep, std::vector<KeyRange> ranges,
@@ -119,7 +139,8 @@ Task<> ExpirySweeper::sweep_ranges(Sweep& sweep, std::vector<KeyRange> ranges,
   const Result<Version> version = co_await obtain_read_version();
   Status status = version.to_status();
   DueKeys due{version.is_ok() ? *version : 0};
-  for (const KeyRange& range : ranges) {
+  for (size_t range_count = 0; const KeyRange& range : ranges) {
+    if (++range_count % kSliceRangeCount == 0) co_await wait_for_phase(TurnPhase::next_turn);
     if (status.is_ok()) status = co_await find_due_keys(sweep, range, due);
     if (status.is_ok()) continue;
     sweep.has_failed = true;
@@ -171,7 +192,7 @@ Task<Status> ExpirySweeper::find_due_keys(const Sweep& sweep, KeyRange range, Du
     charge_rows(kReadCost * (1 + static_cast<double>(stored_value.size()) / kKibibyte));
     const UnixTime deadline = StoredValue::decode(stored_value).deadline;
     if (deadline == kNoDeadline) return true;
-    if (deadline <= sweep.due_time && due.keys.size() < kMaxCommitKeyCount) {
+    if (deadline <= sweep.due_time && due.keys.size() < sweep.max_key_count) {
       due.keys.emplace(key);
     } else {
       state_.deadlines.add_key(key, deadline);

@@ -24,6 +24,7 @@ class ExpirySweeper {
   struct Sweep {
     TenantId tenant = 0;
     UnixTime due_time{};  // It clears the rows with deadlines through this time.
+    size_t max_key_count = 0;
     bool has_conflicted = false;
     bool has_failed = false;
   };
@@ -38,6 +39,7 @@ class ExpirySweeper {
 
   Task<> track_tenants();
   Task<> schedule_sweeps();
+  void measure_set_rate();
   Duration get_sweep_delay(TenantId tenant) const;
   Task<> sweep_tenant(TenantId tenant, UnixTime due_time);
 
@@ -54,6 +56,10 @@ class ExpirySweeper {
   RowReader& reader_;
   std::set<TenantId> sweeping_tenants_;
   Instant next_sweep_time_;  // Paces the node's sweeps.
+  // The recent rate of sets with deadlines, and its last sample.
+  double sets_per_second_ = 0;
+  uint64_t sampled_set_count_ = 0;
+  Instant sample_time_;
   std::optional<CommitId> last_commit_id_;
   uint64_t expired_key_count_ = 0;
   Condition tenant_tracked_;

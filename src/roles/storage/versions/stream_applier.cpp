@@ -52,6 +52,15 @@ std::optional<Version> truncate_at_fork(const ClusterState& state, TeamId team, 
   return batch.end_version;
 }
 
+// Requires: the row table does not have `set` yet.
+void index_deadline(ReplicaState& state, const MutationView& set, Version version) {
+  const UnixTime deadline = StoredValue::decode(set.value).deadline;
+  if (deadline == kNoDeadline) return;
+  const OptionalValue previous = state.rows.find(set.key, version).value_or(std::nullopt);
+  state.deadlines.record_set(set.key, deadline,
+                             StoredValue::decode(previous.value_or(BytesView())).deadline);
+}
+
 Task<> wait_for_view_change(ViewHolder& views) { co_await views.wait_for_change(); }
 
 }  // namespace
@@ -299,8 +308,8 @@ bool StreamApplier::apply_mutation(const MutationView& mutation, Version version
     return true;
   }
   if (mutation.type == MutationType::set) {
+    index_deadline(state_, mutation, version);
     state_.rows.write(mutation.key, mutation.value, version);
-    state_.deadlines.record_set(mutation.key, mutation.value);
   } else if (mutation.type == MutationType::clear || is_range) {
     state_.rows.write(mutation.key, std::nullopt, version);
   } else {
