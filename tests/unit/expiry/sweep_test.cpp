@@ -108,6 +108,21 @@ TEST_F(SweepOfOneTeam, AMassExpiryIsPacedAndDelaysNoOtherTenant) {
   EXPECT_EQ(count_rows(), 0);
 }
 
+TEST_F(SweepOfOneTeam, ThePaceKeepsUpWithASteadyLoad) {
+  for (size_t batch = 0; batch < 150; ++batch) {
+    const Duration start_time = world_.get_time();
+    commit_writes([&](Transaction& transaction) {
+      transaction.set_time_to_live(100ms);
+      for (size_t index = 0; index < 1000; ++index) {
+        transaction.set(fmt::format("row/{:03}/{:03}", batch, index), "");
+      }
+    });
+    run_until_time(std::max(start_time + 20ms, world_.get_time()));
+  }
+  world_.run_for(2s);
+  EXPECT_EQ(count_rows(), 0);
+}
+
 TEST_F(Sweep, QuotasDoNotStopIt) {
   set_expiring_rows(5000, 10s);
   const auto limit = [](TenantQuota& quota) {
