@@ -83,7 +83,8 @@ TEST_P(DeadlineSurvival, AMoveToAnotherTeam) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Engines, DeadlineSurvival,
-                         testing::Values(EngineKind::native, EngineKind::rocksdb),
+                         testing::Values(EngineKind::native, EngineKind::rocksdb,
+                                         EngineKind::mixed),
                          [](const auto& test) {
                            return kEngineNames[static_cast<int>(test.param)];
                          });

@@ -268,6 +268,7 @@ Task<> ExpirySweeper::clear_keys(Sweep& sweep, DueKeys due, uint32_t conflict_co
     co_return;
   }
   std::vector<KeyRange> ranges;
+  ranges.reserve(due.keys.size());
   for (const Bytes& key : due.keys) ranges.push_back(make_single_key_range(key));
   if (reply.has_error(ErrorCode::not_committed) && conflict_count < kMaxConflictCount) {
     CIRRUS_PROBE("a sweep conflicts");
