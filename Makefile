@@ -45,6 +45,7 @@ test-simulator: build
 	build/bin/cirruskv-sim --seeds $(SEEDS) --jobs $(JOBS)
 	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine model
 	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine rocksdb
+	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine native
 	python3 scripts/run_mutations.py --check
 
 test-sanitizers: build $(VENV)
