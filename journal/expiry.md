@@ -57,6 +57,7 @@ writes in the 40 s before, and about 6 ms and 12 ms during the expiry. Single se
 - A sweep waited until its node knew the read version to be committed. On an idle cluster that takes until the next empty batch, so it cleared 1,280 keys/s. A read version is known to be committed.
 - The test of the pace allowed 25% of 100,000 keys in the first second, and failed once the tenant's shards lay on two teams. The pace is per node, so it now runs on one team, with the same limit.
 - A test restarted all nodes but one coordinator, and expected commits. Restarted coordinators wait for the missing disk, by design.
+- The seeded bug that ignores a shortened deadline survived: the test renewed its keys before the tenant's first scan, which found the final values.
 
 ## Open
 

@@ -23,6 +23,8 @@ TEST_F(Deadline, AKeyGoesAfterItsDeadlineAndWithinTwoSeconds) {
 TEST_F(Deadline, ARenewalMayLengthenOrShortenIt) {
   set_expiring("longer", 2s);
   set_expiring("shorter", 1h);
+  // The first scan of the tenant must not see the renewals.
+  world_.run_for(1s);
   set_expiring("longer", 8s);
   set_expiring("shorter", 1s);
   world_.run_for(6s);
