@@ -289,8 +289,10 @@ class DiskLogHost final : public LogHost {
         co_await context_.views.wait_for_change();
         continue;
       }
-      co_await wait_for_durable_copies(context_, view->state.generations.front().begin_version,
-                                       retirement_check_);
+      // A team that a forced recovery has left blocked may need an older copy of a moved range.
+      const Version version = std::max(view->state.generations.front().begin_version,
+                                       view->state.history.forced_timeline.start_version);
+      co_await wait_for_durable_copies(context_, version, retirement_check_);
       accept_retirements(*view);
     }
   }

@@ -2,6 +2,8 @@
 // has retired the generation whose logs the earlier ones hold.
 
 #include "cluster/streams/stream_cursor.h"
+#include "protocol/sequencer_messages.h"
+#include "roles/distributor/distributor.h"
 #include "runtime/combinators.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
@@ -13,10 +15,13 @@ class StaggeredRestore : public ClusterFixture {
  protected:
   static constexpr BytesView kValue = "committed before the snapshots";
 
+  virtual ClusterOptions make_options() const {
+    return {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
+            .coordinator_count = 3};
+  }
+
   void SetUp() override {
-    start_cluster(
-        {.machines = std::vector<MachineLayout>(3, {kStatelessOnly, kLogOnly, kStorageOnly}),
-         .coordinator_count = 3});
+    start_cluster(make_options());
     for (const Machine& machine : cluster->get_machines()) {
       stateless_nodes.push_back(machine.nodes[0]);
       logs.push_back(machine.nodes[1]);
@@ -185,6 +190,58 @@ TEST_F(StaggeredRestore, LateStorageCopyKeepsTheLaterCommits) {
   EXPECT_EQ(recover_with_forecast(), 0U);
   check_restored_cluster();
   EXPECT_EQ(read_value("later key"), "value");
+}
+
+class StaggeredRestoreOfTwoTeams : public StaggeredRestore {
+ protected:
+  ClusterOptions make_options() const override {
+    ClusterOptions options = StaggeredRestore::make_options();
+    for (MachineLayout& layout : options.machines) layout.push_back(kStorageOnly);
+    options.roles.distributor->max_moves_per_team = 0;
+    return options;
+  }
+
+  void take_snapshot(Process& node) { snapshots.emplace_back(&node, node.snapshot_disk()); }
+};
+
+// Both teams have passed the retired generation, but the destination's copies precede the move, and
+// the source's later copies have deleted the range. Only the earliest copy has its rows.
+TEST_F(StaggeredRestoreOfTwoTeams, OldCopyOfAMovedRangeReadsTheRetiredGeneration) {
+  get_world().run_for(60s);
+  const Metadata metadata = *cluster->inspect_with_metadata().metadata;
+  const KeyRange range = get_tenant_range(metadata.find_tenant_by_name("default")->id);
+  const Team& source = *metadata.find_team(metadata.get_shards().find(range.begin).value.owner);
+  ASSERT_EQ(metadata.get_teams().size(), 2U);
+  const Team& destination = std::ranges::find_if(metadata.get_teams(), [&](const auto& entry) {
+                              return entry.first != source.id;
+                            })->second;
+  take_snapshot(cluster->get_process(source.members[0].node.address));
+  ASSERT_TRUE(cluster->set_value("logged key", "value").is_ok());
+  get_world().run_for(500ms);
+  take_snapshot(*logs[1]);
+  retire_generation();
+  for (const TeamMember& member : destination.members)
+    take_snapshot(cluster->get_process(member.node.address));
+
+  const ProposeDeltaRequest move{{cluster->inspect_with_metadata().metadata->get_version(),
+                                  {AssignShard{range, {source.id, destination.id}}}}};
+  const rpc::Endpoint sequencer =
+      cluster->inspect().view->transaction_roles.sequencer.get_endpoint();
+  ASSERT_TRUE(cluster
+                  ->run(make_task<Result<ProposeDeltaRequest::Reply>>(
+                      cluster->get_transport().call(sequencer, move)))
+                  .is_ok());
+  run_transactions(60s);
+  ASSERT_EQ(cluster->inspect_with_metadata().metadata->get_shards().find(range.begin).value.owner,
+            destination.id);
+
+  restore_snapshots();
+  ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
+  get_world().run_for(60s);
+  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  get_world().run_for(60s);
+  EXPECT_EQ(read_value("key"), kValue);
+  EXPECT_EQ(read_value("logged key"), "value");
 }
 
 // A replaced machine has an outdated copy and a retired log without any restore. The parameter says

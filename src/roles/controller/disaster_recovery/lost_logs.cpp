@@ -55,7 +55,8 @@ void extend_readable_versions(const RecoveryPoint& point, Version fork_version,
 }
 
 // Returns the oldest position of the teams that have no complete, registered copy at
-// `begin_version`, and at most `begin_version`.
+// `begin_version`, and at most `begin_version`. If there is such a team, the stranded copies of all
+// others count too, because they may have the only rows of a range that has moved to it.
 Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_version) {
   std::set<TeamId> current_teams = {kNoTeam};
   for (const auto& [id, record] : registry.get_records()) {
@@ -64,12 +65,18 @@ Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_v
       current_teams.insert(copy->team);
     }
   }
+  const bool has_outdated_team =
+      std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
+        const std::optional<StorageProgress>& copy = entry.second.report.storage;
+        return copy && !current_teams.contains(copy->team);
+      });
   Version version = begin_version;
   for (const auto& [id, record] : registry.get_records()) {
     const std::optional<StorageProgress>& copy = record.report.storage;
     // A former member reports no position.
     if (copy && copy->team == kNoTeam && copy->is_stranded) return 0;
-    if (!copy || current_teams.contains(copy->team)) continue;
+    if (!copy || (current_teams.contains(copy->team) && !(has_outdated_team && copy->is_stranded)))
+      continue;
     version = std::min(version, copy->retained_version);
   }
   return version;
