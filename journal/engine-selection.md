@@ -26,9 +26,9 @@ Five unit tests depend on the timing of RocksDB's compactions and files, and sta
 
 | Check on the native default | Result |
 |---|---|
-| Ordinary seeds | 1,100 passed |
+| Ordinary seeds | 1,300 passed, 200 of them on 07a82cb9 |
 | Fuzzer, with the engine's sources under AddressSanitizer and UndefinedBehaviorSanitizer | 158,000 inputs in 10 minutes, no finding |
-| Real processes with random faults against a model: moves; storage faults | Passed, 100 s each |
+| Real processes with random faults against a model: moves; storage faults | Passed, 100 s each; again on 07a82cb9, 80 s each |
 | Power losses with all faults | **Failed** after 30 s, at the documented limit of the coordinators: one of five returned with the disk of an earlier identity while all nodes restarted, and a second restarted again. It never reached its final check. |
 | A separate run of 150 s without old and empty disks | Passed, with 14 power losses and 4 rounds of damaged files |
 | A job table whose values shrink, with 300 MB live | 355-530 MB during the writes, and 335 MB 45 s after them |
