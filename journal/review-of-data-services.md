@@ -47,8 +47,13 @@ Python clients recorded each commit with its versionstamp, each read with its ve
 | Conversion on two replicas, a rebuild from the half-converted one, and kills of both | Feed | 21,257 | | |
 | The same | Feed, expiry | 29,350 | 4,414 | 0.70 s, 1.08 s |
 | Conversion on two replicas, with a disk filled three times and a kill meanwhile | Feed, expiry | 15,311 | 2,627 | 0.67 s, 0.75 s |
+| After the last fix: kills and pauses, with two kills of all nodes | Feed, expiry, 23,823 claiming reads | 89,319 | 7,390 | 0.85 s, 1.81 s |
+| After the last fix: the conversion with a filled disk, and ten kills | Feed, expiry, 16,677 claiming reads | 45,149 | 3,882 | 0.69 s, 0.78 s |
 
 No run had a violation, and `verify` found equal replicas after each. The copies that converted were written by this version's RocksDB engine, not by 0.3.0.
+
+Twelve subscribers of varying speed also read a feed with a retention of 3 s, through 17 kills and pauses. They received 85,347 changes without a gap or a repeat. Each of their 64
+`feed_position_trimmed` errors concerned a change that was at least 3.3 s old, and the feed was empty 6 s after its last change.
 
 ## Copies of tenants, and malformed input
 
@@ -57,6 +62,6 @@ Values that begin with the deadline marker, also when an append forms it, stayed
 
 ## Not tested, and lesser finds
 
-- Wrong clocks, a mass expiry, the retention of feeds, TLS and bindings other than Python.
+- Wrong clocks, a mass expiry, TLS and bindings other than Python.
 - A prefix that ends in one backslash is refused with "a closing quote is missing", which names the wrong cause.
-- A node whose disk another process kept full for 23 s in all logged `ballast_released` 278 times.
+- A node whose disk another process kept full for 23 s in all logged `ballast_released` 278 times, and 525 times in the second run.
