@@ -381,14 +381,14 @@ TEST_F(StorageFaults, LastCopyReturnsAfterATransientReadError) {
 }
 
 // Node 4 has received the tables of a checkpoint, but not its last file, when it is killed.
-class InterruptedRebuild : public StorageFixture {
+class InterruptedRebuild : public StorageFixture, public testing::WithParamInterface<EngineFormat> {
  protected:
   static constexpr uint64_t kRowCount = 8;
 
   static Bytes make_value(uint64_t index) { return Random(index).draw_bytes(90'000); }
 
   void SetUp() override {
-    open_engine_ = simulator::make_simulated_rocksdb_opener(1);
+    open_engine_ = simulator::make_simulated_opener(GetParam(), 1);
     options_.persist_interval = 1h;  // An idle batch could start a compaction of the tables.
     options_.min_transfer_bytes_per_second = options_.max_transfer_bytes_per_second = 90'000;
     start_cluster();
@@ -399,11 +399,14 @@ class InterruptedRebuild : public StorageFixture {
     assign_members(kTeam, {0, 1, 4});
     simulator::DiskImage& image = nodes_[4].process->get_device().image;
     ASSERT_TRUE(
-        world_.run_until([&] { return image.find("storage/transfer/CURRENT") != nullptr; }, 15s));
+        world_.run_until([&] { return image.get_used_bytes() > kRowCount * 90'000 * 3 / 4; }, 15s));
     ASSERT_EQ(get(4, "0"), "wrong_shard");
     nodes_[4].process->crash();
   }
 };
+
+INSTANTIATE_TEST_SUITE_P(Engines, InterruptedRebuild,
+                         testing::Values(EngineFormat::rocksdb, EngineFormat::native));
 
 using LongRebuild = StorageFixture;
 
@@ -440,7 +443,7 @@ TEST_F(LongRebuild, LetsTheLogsBeTrimmedAndRepeatsFewFiles) {
   }
 }
 
-TEST_F(InterruptedRebuild, ResumesAfterARestart) {
+TEST_P(InterruptedRebuild, ResumesAfterARestart) {
   std::vector<uint64_t> received_byte_counts;
   world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
     if (event.name != "storage_checkpoint_received") return;
@@ -455,7 +458,7 @@ TEST_F(InterruptedRebuild, ResumesAfterARestart) {
   }
 }
 
-TEST_F(InterruptedRebuild, ResumesFromASourceThatRestartsLater) {
+TEST_P(InterruptedRebuild, ResumesFromASourceThatRestartsLater) {
   uint64_t received_bytes = 0;
   world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
     if (event.name != "storage_checkpoint_received") return;
@@ -473,7 +476,7 @@ TEST_F(InterruptedRebuild, ResumesFromASourceThatRestartsLater) {
   EXPECT_LT(received_bytes, kRowCount * 90'000 / 2);
 }
 
-TEST_F(InterruptedRebuild, LeavesNoFilesIfItIsCancelledDuringItsVerification) {
+TEST_P(InterruptedRebuild, LeavesNoFilesIfItIsCancelledDuringItsVerification) {
   bool is_received = false;
   world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
     is_received |= event.name == "storage_checkpoint_received";
@@ -487,7 +490,7 @@ TEST_F(InterruptedRebuild, LeavesNoFilesIfItIsCancelledDuringItsVerification) {
   EXPECT_TRUE(file_system.list_directory("storage")->empty());
 }
 
-TEST_F(InterruptedRebuild, LeavesNoFilesOnAFormerMember) {
+TEST_P(InterruptedRebuild, LeavesNoFilesOnAFormerMember) {
   assign_members(kTeam, {0, 1});
   restart_node(4);
   world_.run_for(31s);
