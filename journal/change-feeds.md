@@ -25,7 +25,7 @@ within 20 ms at p99 on one machine, and resumption after any failure without a g
 - The workload knew only retention as a cause of `feed_position_trimmed`. Two ordinary seeds forced a recovery, and failed. The check now also accepts a start version that lies a lossy
   jump above the position. Another model reviewed that change.
 - The first comparison of `tenant-mix` ran the feed loads before it on the candidate's cluster only. Its peak was equal (345,000 to 374,000 against 362,000 to 400,000/s), but its rate for each server core
-  was 10 to 15% lower. That compared clusters of different ages, so it was repeated.
+  was 10 to 15% lower. That compared clusters of different ages, so it decides nothing about the cost for each core, which is open.
 
 ## Measured
 
