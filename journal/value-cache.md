@@ -51,6 +51,29 @@ The three members of one team ran one version each, on four cores of a loaded ma
 
 With commits of 9.5 MB beside the mix, five members with the cache peaked at 231 to 246 MiB, and one without it at 247 MiB.
 
+## The disk mix
+
+An idle 32-core machine, three alternating runs of 15 s after 10 s of warm-up. The second column has the three changes above, and the larger shares for popular tenants that are described below.
+
+| | Before (31d8b0a8) | After (83028ac4) |
+|---|---|---|
+| Closed loop: transactions/s for each server core | 8,721; 8,388; 8,035 | 9,352; 9,829; 10,644 |
+| Storage CPU for each transaction (µs) | 84; 87; 91 | 77; 74; 69 |
+| Stateless CPU, unchanged code (µs) | 20.6; 21.5; 22.5 | 20.1; 18.5; 17.1 |
+| Bytes read from the disk for each transaction | 8,494; 7,371; 7,499 | 6,663; 6,962; 6,807 |
+| Read-only p99 (ms) | 487; 463; 500 | 414; 365; 328 |
+| Resident size of storage (MiB) | 200; 208; 210 | 221; 217; 216 |
+| At 30,000/s: read-only p99 (ms) | 446; 410; 1,114 | 53; 13; 35 |
+| At 30,000/s: writing p99 (ms) | 557; 512; 1,130 | 78; 20.2; 49 |
+| At 30,000/s: transactions/s for each server core | 7,710; 7,903; 7,162 | 7,842; 7,973; 7,783 |
+
+The median rate for each core rose by 17%. The stateless role became 14% cheaper too, from larger batches or from the host's varying speed, so the changes themselves may account for much less;
+the comparison within one team suggests about 5% of storage's CPU. **The goals are missed:** about 16,000/s for each core, and 30,000/s with both p99 at most 20 ms.
+
+**Shares of popular tenants.** A tenant had a fixed budget for each turn, and one disk read for each rotation. On a busy node a turn has hundreds of tenants, so the most popular one, with 11% of the traffic,
+could not keep up. Its budget now grows with the turn, and a rotation grants it up to 16 reads. This was not timed alone. I expected it to remove the tail of the closed loop, and it did not. My inference is
+that fair queues put the whole backlog of a closed loop on the most popular tenants, whatever their share.
+
 ## Failed tries
 
 | Try | Result |
@@ -62,6 +85,8 @@ With commits of 9.5 MB beside the mix, five members with the cache peaked at 231
 
 ## Open
 
+- Serial cache misses in the indexes of the engine's runs take about 15% of a storage node's CPU. Prefetching each stage for all runs could overlap them.
+- Not tried: profile-guided builds, a TLS record layer of our own (OpenSSL takes 5 to 10% of storage), and more than 64 concurrent loads.
 - The read window is the largest user of the memory, at about 520 bytes for a change of 330.
 - On a large node, written rows that nobody reads fill the row table in time, and the value cache then has little. The table should yield to it before it first grows.
 - No seed in 300 made the cache shrink; only unit tests do.
