@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fdb
@@ -89,11 +90,13 @@ def test_sessions_expire_unless_renewed(tenant):
     transaction = tenant.create_transaction()
     cache.put_session(transaction, "idle", b"1")
     cache.put_session(transaction, "active", b"2")
-    SessionCache(lifetime_seconds=3600).put_session(transaction, "active", b"3")
     transaction[b"permanent"] = b"4"
     assert cache.get_session(transaction, "idle") == b"1"
+    earliest_deadline = time.time() + 1
     transaction.commit().wait()
+    SessionCache(lifetime_seconds=3600).put_session(tenant, "active", b"3")
     wait_until(lambda: cache.get_session(tenant, "idle") is None, "the expiry of a session")
+    assert time.time() >= earliest_deadline
     assert cache.get_session(tenant, "active") == b"3"
     assert 3400 < cache.get_remaining_seconds(tenant, "active") < 3600
     cache.delete_session(tenant, "active")
