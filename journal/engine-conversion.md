@@ -55,3 +55,8 @@ Each row is one run on four cores of a loaded machine. In all of them a digest o
 | 3 | 518 MiB | 52 s for all | 1.60 to 1.67 times | Final |
 
 The small copies have 14 full batches, so one compaction of level 0 is a large share of them. The limit on growth stops steps, but not such a compaction. No copy above 1.6 GB was converted.
+
+## An unreadable target
+
+A review by reading found that a native copy beside RocksDB files without a state counted as empty if it failed to open, so that a read error could let the conversion delete it.
+Its size cannot tell it from an interrupted start. A start now creates the file `conversion-start` first, and a target without that file is never replaced.

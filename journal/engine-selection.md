@@ -22,7 +22,7 @@ The native engine cuts the CPU time of reads that miss the memory. A default nee
 fuzzer, 20,000 fresh seeds, the process checkers, a node with 40 GB, and no operation that is over 10% slower than with RocksDB.
 
 Seeds cost the same with it as with the model engine (97 and 91 CPU seconds for 48 seeds; RocksDB 135), so three quarters of them run it.
-`DamageVoidsThePlanBeforeTheLogsAreGivenUp` depends on the timing of a compaction of RocksDB, and stays on it. `InterruptedRebuild.*` failed on the native engine because its set-up waited for the file `CURRENT`. It now interrupts the copy at three quarters of its bytes, and runs on both engines with the same assertions.
+`DamageVoidsThePlanBeforeTheLogsAreGivenUp` depends on the timing of a compaction of RocksDB, and stays on it. `InterruptedRebuild.*` failed on the native engine because its set-up waited for the file `CURRENT`. It now also interrupts a copy of each engine at three quarters of its bytes, with the same assertions.
 
 | Check on the native default | Result |
 |---|---|

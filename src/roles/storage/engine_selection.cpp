@@ -22,8 +22,9 @@ using conversion::EnginePair;
 // | absent        | absent        | New, or corrupt                                |
 // | absent        | without state | Native                                         |
 // | absent        | with state    | Corrupt                                        |
-// | without state | without rows  | RocksDB; a conversion has not started          |
-// | without state | with rows     | Corrupt                                        |
+// | without state | absent        | RocksDB                                        |
+// | without state | being started | RocksDB; it has the start marker, and no rows  |
+// | without state | otherwise     | Corrupt                                        |
 // | with state    | absent        | Corrupt                                        |
 // | with state    | with state    | Half-converted                                 |
 // | with state    | without state | Native; the files of RocksDB are to be removed |
@@ -40,13 +41,15 @@ class DirectoryOpener {
     Result<std::vector<std::string>> names = file_system_.list_directory(options_.directory);
     if (names.has_error(ErrorCode::file_not_found)) names = std::vector<std::string>();
     CIRRUS_RETURN_IF_ERROR(names);
-    if (std::ranges::binary_search(*names, conversion::kSourceManifestName)) return open_rocksdb();
     const Result<bool> is_native = native_engine::has_manifest(file_system_, options_.directory);
     CIRRUS_RETURN_IF_ERROR(is_native);
+    if (std::ranges::binary_search(*names, conversion::kSourceManifestName))
+      return open_rocksdb(*is_native,
+                          std::ranges::binary_search(*names, conversion::kStartMarkerName));
     if (*is_native) return open_native(std::ranges::any_of(*names, conversion::is_source_file));
     if (!options_.create_if_missing) return make_damage_error("holds no storage engine");
     return new_format == EngineFormat::native ? openers_.native(file_system_, options_)
-                                              : open_rocksdb();
+                                              : open_rocksdb(false, false);
   }
 
  private:
@@ -59,20 +62,19 @@ class DirectoryOpener {
     return has_source_files ? wrap_converted_engine(*engine) : *engine;
   }
 
-  Result<std::shared_ptr<Engine>> open_rocksdb() {
+  Result<std::shared_ptr<Engine>> open_rocksdb(bool has_target, bool has_start_marker) {
     const Result<std::shared_ptr<Engine>> source = openers_.rocksdb(file_system_, options_);
     CIRRUS_RETURN_IF_ERROR(source);
     const Result<std::optional<ConversionState>> state = conversion::read_state(**source);
     CIRRUS_RETURN_IF_ERROR(state);
     if (state->has_value()) return open_both_engines(*source, **state);
-    if (has_native_rows()) return make_damage_error("holds the rows of two different copies");
+    if (has_target && (!has_start_marker || has_native_rows()))
+      return make_damage_error("holds the rows of two different copies");
     return should_convert_ ? wrap_engines({*source}, {}) : *source;
   }
 
   // The interrupted start of a conversion may leave a target that is unreadable, but has no rows.
   bool has_native_rows() const {
-    const Result<bool> is_native = native_engine::has_manifest(file_system_, options_.directory);
-    if (!is_native.is_ok() || !*is_native) return false;
     EngineOptions options = options_;
     options.create_if_missing = false;
     const Result<std::shared_ptr<Engine>> target = openers_.native(file_system_, options);

@@ -80,6 +80,15 @@ TEST_P(EngineSelection, DirectoryWithTheRowsOfBothEnginesIsCorruptAndKeepsBothCo
   EXPECT_EQ(*read_all_rows(**open_engine(GetParam(), "other", false)), (Rows{{"key", "value"}}));
 }
 
+TEST_P(EngineSelection, UnreadableNativeCopyBesideRocksDbIsNotTakenForAnInterruptedStart) {
+  ASSERT_TRUE(open_engine(EngineFormat::rocksdb, "both", true).is_ok());
+  ASSERT_TRUE(file_system_.open_file("both/manifest-a", OpenMode::truncate).is_ok());
+  const auto open_copy = [&] { return open_engine(GetParam(), "both", false).to_status(); };
+  EXPECT_TRUE(open_copy().has_error(ErrorCode::data_corrupt));
+  ASSERT_TRUE(file_system_.open_file("both/conversion-start", OpenMode::truncate).is_ok());
+  EXPECT_TRUE(open_copy().is_ok());
+}
+
 INSTANTIATE_TEST_SUITE_P(Engines, EngineSelection,
                          testing::Values(EngineFormat::rocksdb, EngineFormat::native),
                          [](const auto& info) {

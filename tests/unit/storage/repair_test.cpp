@@ -380,15 +380,22 @@ TEST_F(StorageFaults, LastCopyReturnsAfterATransientReadError) {
   EXPECT_EQ(get(0, "a"), "0");
 }
 
-// Node 4 has received the tables of a checkpoint, but not its last file, when it is killed.
-class InterruptedRebuild : public StorageFixture, public testing::WithParamInterface<EngineFormat> {
+struct RebuildInterruption {
+  EngineFormat format = EngineFormat::native;
+  // A file that follows the tables. If empty, the node has received three quarters of the rows.
+  std::string received_path;
+};
+
+// Node 4 has received most of a checkpoint when it is killed.
+class InterruptedRebuild : public StorageFixture,
+                           public testing::WithParamInterface<RebuildInterruption> {
  protected:
   static constexpr uint64_t kRowCount = 8;
 
   static Bytes make_value(uint64_t index) { return Random(index).draw_bytes(90'000); }
 
   void SetUp() override {
-    open_engine_ = simulator::make_simulated_opener(GetParam(), 1);
+    open_engine_ = simulator::make_simulated_opener(GetParam().format, 1);
     options_.persist_interval = 1h;  // An idle batch could start a compaction of the tables.
     options_.min_transfer_bytes_per_second = options_.max_transfer_bytes_per_second = 90'000;
     start_cluster();
@@ -398,15 +405,22 @@ class InterruptedRebuild : public StorageFixture, public testing::WithParamInter
     }
     assign_members(kTeam, {0, 1, 4});
     simulator::DiskImage& image = nodes_[4].process->get_device().image;
-    ASSERT_TRUE(
-        world_.run_until([&] { return image.get_used_bytes() > kRowCount * 90'000 * 3 / 4; }, 15s));
+    const auto has_received_enough = [&] {
+      const std::string& path = GetParam().received_path;
+      return path.empty() ? image.get_used_bytes() > kRowCount * 90'000 * 3 / 4
+                          : image.find(path) != nullptr;
+    };
+    ASSERT_TRUE(world_.run_until(has_received_enough, 15s));
     ASSERT_EQ(get(4, "0"), "wrong_shard");
     nodes_[4].process->crash();
   }
 };
 
 INSTANTIATE_TEST_SUITE_P(Engines, InterruptedRebuild,
-                         testing::Values(EngineFormat::rocksdb, EngineFormat::native));
+                         testing::Values(RebuildInterruption{EngineFormat::rocksdb,
+                                                             "storage/transfer/CURRENT"},
+                                         RebuildInterruption{EngineFormat::native},
+                                         RebuildInterruption{EngineFormat::rocksdb}));
 
 using LongRebuild = StorageFixture;
 

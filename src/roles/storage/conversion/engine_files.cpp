@@ -20,8 +20,8 @@ std::string join_path(std::string_view directory, std::string_view name) {
 }  // namespace
 
 bool is_source_file(std::string_view name) {
-  static constexpr std::array<std::string_view, 8> kPrefixes = {
-      kSourceManifestName, kBatchFileName, "IDENTITY", "LOCK", "LOG",
+  static constexpr std::array<std::string_view, 9> kPrefixes = {
+      kSourceManifestName, kBatchFileName, kStartMarkerName, "IDENTITY", "LOCK", "LOG",
       "MANIFEST-",         "OPTIONS-",     "original-"};
   static constexpr std::array<std::string_view, 4> kSuffixes = {".sst", ".log", ".dbtmp",
                                                                 ".ingest"};
@@ -42,7 +42,13 @@ uint64_t count_table_bytes(FileSystem& file_system, const std::string& directory
   return byte_count;
 }
 
-Status remove_target_files(FileSystem& file_system, const std::string& directory) {
+void remove_start_marker(FileSystem& file_system, const std::string& directory) {
+  static_cast<void>(file_system.remove_recursively(join_path(directory, kStartMarkerName)));
+}
+
+Status prepare_target_files(FileSystem& file_system, const std::string& directory) {
+  CIRRUS_RETURN_IF_ERROR(
+      file_system.open_file(join_path(directory, kStartMarkerName), OpenMode::truncate));
   const Result<std::vector<std::string>> names = file_system.list_directory(directory);
   CIRRUS_RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {

@@ -10,14 +10,19 @@ namespace cirrus::conversion {
 // RocksDB opens only a directory with this file.
 inline constexpr std::string_view kSourceManifestName = "CURRENT";
 
-// Whether `name` is that of a file of RocksDB, or of the batch file.
+// Exists from before a conversion creates its target until the source has a state.
+inline constexpr std::string_view kStartMarkerName = "conversion-start";
+
+// Whether `name` is that of a file of RocksDB, of the batch file or of the start marker.
 bool is_source_file(std::string_view name);
 
 // Sums the sizes of both engines' tables, obsolete ones included. It skips any that it cannot open.
 uint64_t count_table_bytes(FileSystem& file_system, const std::string& directory);
 
-// Durably removes what an interrupted start of a conversion has left of the native engine.
-Status remove_target_files(FileSystem& file_system, const std::string& directory);
+// Durably creates the start marker, and removes what an interrupted start has left of the target.
+Status prepare_target_files(FileSystem& file_system, const std::string& directory);
+// A marker that remains after a failure goes with the source's files.
+void remove_start_marker(FileSystem& file_system, const std::string& directory);
 
 // Removes the source's files after a conversion, one in each call.
 //

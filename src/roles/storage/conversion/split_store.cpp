@@ -221,7 +221,7 @@ Status SplitStore::check_conversion_space() const {
 
 // The state of the source is the commit point, so a crash before it leaves a target without effect.
 Status SplitStore::start_conversion() {
-  CIRRUS_RETURN_IF_ERROR(remove_target_files(file_system_, options_.directory));
+  CIRRUS_RETURN_IF_ERROR(prepare_target_files(file_system_, options_.directory));
   EngineOptions options = options_;
   options.create_if_missing = true;
   const Result<std::shared_ptr<Engine>> target = open_target_(file_system_, options);
@@ -231,6 +231,7 @@ Status SplitStore::start_conversion() {
   if (const Status status = (*target)->verify(); !status.is_ok())
     return defer_unverified_step(status);
   CIRRUS_RETURN_IF_ERROR(write_with_state(*source, {}, state_));
+  remove_start_marker(file_system_, options_.directory);
   publish_engines({source, *target, state_.boundary});
   may_have_uncommitted_rows_ = false;
   return {};
