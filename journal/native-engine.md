@@ -148,3 +148,14 @@ recorded spans of deleted rows. Reverse scans now do too, and the same run measu
 
 `EngineContract.FlippedBitInTheTailOfAFileNeverAborts/native` failed with `--gtest_random_seed` 4 and 5, because no flip made the opening fail. The test was wrong: with those
 seeds its one batch leaves no row, so the directory has only the two manifests, and a flip in one of them is harmless. It now first writes 20 rows that the batch cannot clear.
+
+## Cleared ranges with long bounds
+
+The first full CI with this engine as the default failed `test_range_clears_do_not_exceed_the_memory_of_a_node`. A cleared range weighed 64 bytes whatever its bounds, so
+ranges of 4 KB made sections and their indexes 60 times too large. Its weight now includes the bounds. With 75,000 such clears at `--memory 256MiB`, on a loaded machine:
+
+| Engine | Peak resident size (MB) | Duration (s) |
+|---|---|---|
+| Before | 850; 856; 1,099 | 113 to 127 |
+| After | 224; 229; 230 | 10 |
+| RocksDB | 230 | 10 |

@@ -20,12 +20,15 @@ struct SectionRecord {
   uint32_t key_list_bytes = 0;
   // An estimate of the row bytes in older runs that the section has replaced or deleted.
   uint64_t hidden_bytes = 0;
+  uint32_t cleared_range_bytes = 0;  // Of their bounds.
   CIRRUS_FIELDS((1, begin_key), (2, data_bytes), (3, index_bytes), (4, row_count), (5, row_bytes),
-                (6, cleared_range_count), (7, key_list_bytes), (8, hidden_bytes));
+                (6, cleared_range_count), (7, key_list_bytes), (8, hidden_bytes),
+                (9, cleared_range_bytes));
 
   // The measure of all sizes of the layout. It does not depend on compression.
   uint64_t get_weight() const {
-    return uint64_t{row_bytes} + uint64_t{16} * row_count + uint64_t{64} * cleared_range_count;
+    return uint64_t{row_bytes} + cleared_range_bytes + uint64_t{16} * row_count +
+           uint64_t{64} * cleared_range_count;
   }
 };
 

@@ -50,6 +50,7 @@ void TableBuilder::add_cleared_range(KeyRangeView range) {
   index_.add_cleared_range(range);
   directory_.end_key = range.end;
   ++get_section().cleared_range_count;
+  get_section().cleared_range_bytes += range.begin.size() + range.end.size();
 }
 
 uint64_t TableBuilder::finish_block(size_t payload_offset, bool should_compress) {
