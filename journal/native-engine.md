@@ -152,7 +152,7 @@ seeds its one batch leaves no row, so the directory has only the two manifests, 
 ## Cleared ranges with long bounds
 
 The first full CI with this engine as the default failed `test_range_clears_do_not_exceed_the_memory_of_a_node`. A cleared range weighed 64 bytes whatever its bounds, so
-ranges of 4 KB made sections and their indexes 60 times too large. Its weight now includes the bounds. With 75,000 such clears at `--memory 256MiB`, on a loaded machine:
+ranges of 4 KB made sections and their indexes 60 times too large. Now the bounds count where they are longer. Adding them to the 64 bytes instead counted short bounds twice, and took `SpaceFollowsRowsThatShrinkOrDisappear` to 1.5008 times the live data, against its limit of 1.5; that limit has little margin for small rows. The next runs are of that first version. With 75,000 such clears at `--memory 256MiB`, on a loaded machine:
 
 | Engine | Peak resident size (MB) | Duration (s) |
 |---|---|---|

@@ -2,6 +2,7 @@
 
 // The records that end a table and that form the manifest.
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -27,8 +28,8 @@ struct SectionRecord {
 
   // The measure of all sizes of the layout. It does not depend on compression.
   uint64_t get_weight() const {
-    return uint64_t{row_bytes} + cleared_range_bytes + uint64_t{16} * row_count +
-           uint64_t{64} * cleared_range_count;
+    return uint64_t{row_bytes} + uint64_t{16} * row_count +
+           std::max<uint64_t>(cleared_range_bytes, uint64_t{64} * cleared_range_count);
   }
 };
 
