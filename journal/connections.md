@@ -148,6 +148,16 @@ Clients that have committed since the restart, of 8,000 in eight processes on fo
 | Before | 0 | 26 | 172 | 1,178 | 2,491 | 36 s |
 | After | 37 | 887 | 2,469 | 3,777 | 5,066 | 28 s |
 
+On an idle 32-core machine, `benchmarks/connection_storm.py --restart` with 20,000 clients ran alternately at 92a30ee6 and f1dbc5a4. Times begin with the start of the nodes.
+
+| | Committed after 8 s | All after (s) |
+|---|---|---|
+| Before | 5,021, 3,225, 4,591 | 14.3, 16.1, 13.2 |
+| After | 9,488, 11,787, 11,850 | 18.0, 15.2, 14.9 |
+
+Progress is steady, but **the last client is no earlier, and the goal of 15 s was met in one run of three**. The median is 0.9 s later, which is inside the earlier range. The host
+withheld much CPU time in the run of 18.0 s. The benchmark used about 20 cores on average, so a gain probably needs cheaper handshakes. The reported collapse to 278 clients in 100 s did not occur in any run.
+
 The gate does nothing for clients that each have a process. Their handshakes wait in the servers' queues as before.
 
 **Open.** While all nodes are down, each client tries 6 to 18 connections a second for the first seconds.

@@ -194,3 +194,15 @@ cluster. And the blamed node had resumed 3 ms before the verdict, which made it 
 A late probe now counts as soon as the same node answers in time, which a growing queue never does. A check is repeated if the timeout has grown meanwhile, or if the
 unreached nodes have resumed. With the three changes together, 3 of the same 100 seeds have a recovery, each for a node that was still silent.
 Those are pauses far above any that the controller has seen, which it cannot tell from a failure. The fleet was not run again.
+
+## Repeated log faults under heavy writes
+
+`benchmarks/recovery_time.py --trials 4 -- --workload blind-write --keys 200000 --clients 2000 --processes 4 --no-audit` ran once at f1dbc5a4, on an idle 32-core machine, at 188,000 commits/s (80% of the peak).
+
+| Signal | Commit gap (ms) | Slowest transaction (ms) |
+|---|---|---|
+| `SIGKILL` | 44, 32, 34, 41 | 109, 66, 117, 156 |
+| `SIGSTOP` | 170, 171, 175, 172 | 508, 762, 819, 754 |
+
+The gaps meet the goals of 100 and 250 ms and do not rise. No change aimed at them, and no earlier commit was measured in this way. **The slowest transaction after a pause misses its goal of 500 ms.**
+Those trials also averaged only 158,000 to 174,000 commits/s, so the backlog drains slowly; the cause was not found. On four loaded cores the slowest transaction took up to 1.4 s at 60% of the peak, and at most 434 ms at 27%.
