@@ -12,11 +12,14 @@ Each file records one design decision: the problem, the options with their measu
 - [Identity of nodes and clusters](identity.md)
 - [Only an operator begins a history](incarnations.md)
 - [Recovering from old disks](lost-history.md)
+- [Moved rows in a recovery plan](moved-rows.md)
+- [Outcome lookups while the bucket's team is down](outcomes-from-the-logs.md)
 - [Placement under bad links and slow machines](placement.md)
-- [One recovery plan](recovery-plan.md)
 - [Recovery](recovery.md)
+- [One recovery plan](recovery-plan.md)
 - [A resumed log loses no commit](resumed-logs.md)
 - [An isolated node asks for access to its data directory](revocation-lease.md)
+- [Role counts that follow the load](role-counts.md)
 - [All nodes restart together for 0.4.0](upgrade-to-0.4.0.md)
 - [Views under partial network faults](view-distribution.md)
 
@@ -47,9 +50,11 @@ Each file records one design decision: the problem, the options with their measu
 - [Reads of data larger than memory](cold-reads.md)
 - [Tenant prefixes, metadata and trimming](data-placement.md)
 - [Teams, shards and balancing](distribution.md)
+- [Converting RocksDB copies to the native engine](engine-conversion.md)
 - [The engine's deletions, verification and background work](engine-last-copy-and-background-work.md)
 - [Two storage engines in one cluster](engine-selection.md)
 - [Full disks at any write rate](full-disks.md)
+- [Spreading a hot tenant at any size of the shard map](hot-tenants.md)
 - [Large engines: stalls, repair, full disks and memory](large-engines.md)
 - [The native storage engine](native-engine.md)
 - [Overloaded disks and defective ones](overloaded-disks.md)
@@ -63,7 +68,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Bounding the work of a request on a storage node](storage-work-bounds.md)
 - [Leveled or tiered compaction, and separate value files](table-layouts.md)
 - [A reader of our own for RocksDB's tables](table-reader.md)
-- [Clones, exports and imports](tenant-copies.md)
+- [A cache of single values, and the limits of caching](value-cache.md)
 
 ## Clients and network
 
@@ -82,8 +87,19 @@ Each file records one design decision: the problem, the options with their measu
 - [Runtime and RPC](runtime-and-rpc.md)
 - [TLS and credentials](tls.md)
 
+## Data services
+
+- [Backup and restore](backup.md)
+- [Change feeds](change-feeds.md)
+- [Expiry](expiry.md)
+- [Mapped range reads and `first_in_batch`](mapped-reads.md)
+- [Queues](queues.md)
+- [Clones, exports and imports](tenant-copies.md)
+- [The status of one tenant, and audit events](tenant-status-and-audit.md)
+
 ## Measurements
 
+- [The runs of earlier versions](measurements/)
 - [The baseline, and the comparison with FoundationDB](baseline.md)
 - [Calibrating the simulator's cost model](cost-model.md)
 - [What the fixes since 0.2.0 cost in throughput and recovery time](cost-of-fixes.md)
@@ -102,12 +118,14 @@ Each file records one design decision: the problem, the options with their measu
 - [Restored checks](restored-checks.md)
 - [An independent test of the fixes for 0.4.0](review-of-0.4.0.md)
 - [Review of backups and availability zones](review-of-backups.md)
+- [Review of moved rows, the engine conversion, feeds, expiry and queues](review-of-data-services.md)
+- [Review of expiry and queues](review-of-expiry-and-queues.md)
+- [Review of the native engine](review-of-native-engine.md)
 - [Simulator design](simulator.md)
 - [How the workloads check their answers](workload-checks.md)
 
 ## Early bugs, by component
 
-- [Backup and restore](backup.md)
 - [Bugs in the client](bugs-client.md)
 - [Bugs in the commit and read version paths](bugs-commit.md)
 - [Bugs found in the controller](bugs-controller.md)
