@@ -69,6 +69,9 @@ def test_superseded_generation_ends_for_good_at_its_first_contact(cluster):
 
     cluster.processes[0].send_signal(signal.SIGSTOP)
     cluster.start_node(2)
+    # Node 1 has lost its only coordinator, so `force-coordinators` requires a confirmed credential.
+    administrator = cluster.directory / "administrator.pem"
+    cluster.run("credential", "confirm", "--data-directory", cluster.directory / "1", administrator)
     cluster.run("force-coordinators", "--accept-data-loss", cluster.addresses[1])
     wait_until(cluster.try_recovery, "a new generation")
     cluster.run("credential", "revoke", credential)

@@ -30,6 +30,9 @@ def reproduce_defect(cluster: Cluster) -> Outcome:
 
     with cluster.pause_nodes([0]):
         cluster.start_nodes([2], "stateless,log", zone_count=1)
+        location = ("--data-directory", cluster.get_data_directory(1))
+        administrator = cluster.directory / "administrator.pem"
+        cluster.run_command("credential", "confirm", *location, administrator)
         cluster.run_command("force-coordinators", "--accept-data-loss", cluster.get_address(1))
         wait_until(lambda: try_recovery(cluster), "a new generation")
         cluster.run_command("credential", "revoke", credential)
