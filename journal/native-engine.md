@@ -159,3 +159,6 @@ ranges of 4 KB made sections and their indexes 60 times too large. Now the bound
 | Before | 850; 856; 1,099 | 113 to 127 |
 | After | 224; 229; 230 | 10 |
 | RocksDB | 230 | 10 |
+
+The script of an earlier bug then found a second cause. It saves 400,000 documents as a range clear and three sets, with names of 500 bytes. Cleared ranges filled 40% of each section's
+weight, all of it in the index, and a compaction holds two indexes for each run. The peak was 368, 468 and 479 MiB. A section now ends once its cleared ranges take a sixteenth of it: 229, 230 and 238 MiB.

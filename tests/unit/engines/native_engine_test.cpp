@@ -184,6 +184,22 @@ TEST_F(NativeEngine, SpaceFollowsRowsThatShrinkOrDisappear) {
   EXPECT_TRUE(has_expected_rows());
 }
 
+TEST_F(NativeEngine, ClearedRangesWithLongBoundsKeepEachIndexSmall) {
+  options_.write_buffer_bytes = 32 * kMebibyte;
+  options_.block_cache_bytes = 4 * kMebibyte;
+  reopen_engine();
+  MutationList batch;
+  for (uint64_t number = 0; number < 4000; ++number) {
+    const Bytes prefix = make_key(number) + Bytes(400, 'x');
+    batch.push_back({MutationType::clear_range, prefix + "a", prefix + "b"});
+  }
+  ASSERT_TRUE(write_without_maintenance(*engine_, batch).is_ok());
+  const size_t initial_bytes = engine_->get_index_cache_bytes();
+  ASSERT_TRUE(engine_->get(make_key(2000), ReadMode::blocking).is_ok());
+  EXPECT_GT(engine_->get_index_cache_bytes(), initial_bytes);
+  EXPECT_LT(engine_->get_index_cache_bytes(), initial_bytes + 64 * kKibibyte);
+}
+
 TEST_F(NativeEngine, QueueEndsAreFoundWithoutPassingTheDequeuedItems) {
   load_rows();
   for (uint64_t count = 500; count < kRowCount / 2; count += 500) {

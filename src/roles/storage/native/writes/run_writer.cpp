@@ -8,6 +8,11 @@ namespace {
 // A section whose first key is longer grows in proportion, because that key stays in memory.
 constexpr uint64_t kMaxShortKeyBytes = 512;
 
+// Cleared ranges are in a section's index, and a compaction holds two indexes for each run. So they
+// take at most this fraction of a section, or the next size.
+constexpr uint64_t kIndexDivisor = 16;
+constexpr uint64_t kMinClearedRangeBytes = 16 * kKibibyte;
+
 // The mean distance between sampled rows is an eighth of the rows so far, up to this.
 constexpr uint64_t kMaxSampleInterval = 512;
 
@@ -42,7 +47,9 @@ bool RunWriter::should_end_section(BytesView key) const {
   if (table_ == nullptr) return false;
   const SectionRecord& section = table_->get_section();
   const uint64_t min_bytes = layout_.section_bytes * (key.size() / kMaxShortKeyBytes + 1);
-  return std::max(section.get_weight(), section.hidden_bytes) >= min_bytes &&
+  const bool has_large_index =
+      section.cleared_range_bytes >= std::max(kMinClearedRangeBytes, min_bytes / kIndexDivisor);
+  return (std::max(section.get_weight(), section.hidden_bytes) >= min_bytes || has_large_index) &&
          key > last_key_.get_view();
 }
 
