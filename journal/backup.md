@@ -60,3 +60,16 @@ The reads include the indexes, of which a restore reads about 1.5 KB for each se
 - Retention does not know of a restore into another cluster, which then fails on a missing object.
 - The `*.tmp` file of a writer that crashed is never deleted.
 - Only SeaweedFS was tested, and no server has accepted a session token. Retention on S3 was checked once by a script, because it needs over a minute.
+
+## On an idle machine
+
+196a4ae4 ran `measure_backup.py --duration 8 --rate 25000` three times on a 32-core machine, with one pair in each run.
+
+| | Without; with a backup |
+|---|---|
+| Server cores | 3.48, 2.94; 3.08, 2.74; 3.11, 2.89 |
+| Read-only p99 (ms) | 3.8, 5.4; 6.2, 7.1; 3.9, 4.6 |
+| Writing p99 (ms) | 10.0, 10.4; 10.0, 10.4; 8.0, 8.3 |
+
+The run without a backup always came right after the load, so these pairs cannot give the cost in CPU. The writing p99 rose by 4%, and the read-only one by 14 to 41%, against a goal of 10%.
+A restore of 720 MB took 6.4 to 7.1 s with three storage nodes, and 6.7 to 7.1 s with six: 101 to 112 MB/s, which does not grow with the nodes. The command used 3.2 to 3.4 s of CPU.

@@ -37,3 +37,8 @@ price is a result that can include later writes. Returning the ranges with the r
 
 The assertions of `tests/bindings/test_special_keys.py` also ran against FoundationDB 7.3.79, except that of the outage. That showed that its conflicting keys survive `on_error`, which ours now do too.
 They also survive `reset` there, and not here. The predicates of errors 1038, 1039, 1051, 1078 and 1223, and a timeout that is set after a read began, gave the same results in both.
+
+## On an idle machine
+
+At 196a4ae4, 64 consumers took 24.0, 26.1 and 25.9 times the items of one, which misses the goal of 32; [the manual](../docs/queues.md#measurements) has the runs. An item's median latency rose from 1.4 to 3.9 ms, while
+the servers used 2.6 cores and the client 0.7. With 513 consumers and one item, two of three runs had a p99 of 2 s. That may be the time that an idle consumer waits, and was not examined.
