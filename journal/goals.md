@@ -10,7 +10,7 @@ Speed work resumed once `recover` continued moved rows and kept the rows of dama
 |---|---|
 | A resumed log loses no commit | [Built](resumed-logs.md). The witness confirmation was reviewed by reading only. |
 | Only an operator starts a history | [Built](incarnations.md). After an unmarked restore, one returning coordinator can stop the cluster, without a loss. |
-| `recover` applies the plan that it showed | Built, with an [oracle](loss-oracle.md) in ordinary seeds. It now [continues moved rows](moved-rows.md), and keeps the readable rows of a damaged native copy. A [review](review-of-data-services.md) found and fixed one more avoidable loss. **Two avoidable losses remain,** known from reading and [listed](../docs/known-issues.md): a quarantined copy reads no logs, and a removed team may not be found. They come before further speed work. |
+| `recover` applies the plan that it showed | Built, with an [oracle](loss-oracle.md) in ordinary seeds. It now [continues moved rows](moved-rows.md), and keeps the readable rows of a damaged native copy. A [review](review-of-data-services.md) found and fixed one more avoidable loss. **Two avoidable losses remain,** known from reading and [listed](../docs/known-issues.md): a quarantined copy reads no logs, and a removed team may not be found. **Two of 20,000 seeds also lose rows in `recover`,** and are not fixed. All of these come before further speed work. |
 | The conversion deletes no copy | Two reviews found that it could delete a native copy that lay beside RocksDB files. Both cases are [fixed](engine-conversion.md). |
 | Security bugs and hangs | Fixed, except that a superseded generation which reaches no other node misses revocations. Seed 940005835 is pinned by a known-issue test. The client's SIGSEGV has only a probable cause. |
 | No code for running beside 0.2.0 | Done. The client of 0.3.0 ran through the upgrade, and later with paused streams. |
@@ -71,7 +71,7 @@ Speed work resumed once `recover` continued moved rows and kept the rows of dama
 
 ## Checks that are still owed
 
-- 4,000 fresh seeds passed at c69fe133. The 20,000 at 196a4ae4 had not ended when this was written. All seeded bugs have not run on one commit.
+- 4,000 fresh seeds passed at c69fe133. **Five of 20,000 fail at 196a4ae4:** two lose rows in `recover`, and three miss a deadline; see the [open leads](open-leads.md#the-20000-seeds-of-196a4ae4). So the native engine is the default without having passed that gate. All seeded bugs have not run on one commit.
 - Of the scripts of earlier bugs, 27 passed with the native engine, and one failed until its fix. The others last ran on RocksDB. Those that look for its files need a port.
 - Reviews of the refusal in `restore --time`, of the native engine's simulated pacing, and of the renewed example test of expiry.
 - Seed 880899 failed on one build because RocksDB opened too slowly. Seed 67 lost rows in `recover` on an early build; it passes, and was not diagnosed.

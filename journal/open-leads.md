@@ -127,3 +127,14 @@ committed. The test's expectation thus holds only if the power loss falls betwee
 
 In a seed with `--engine mixed`, a node spent over 25 simulated seconds in RocksDB's removal of range tombstones at its opening, and registered with no controller meanwhile,
 although the cluster needed its log. The conversion no longer writes such tombstones, but clients' range clears on RocksDB can. Registering before storage has opened would remove the dependency.
+
+## The 20,000 seeds of 196a4ae4
+
+Five of `--seeds 530000001..530020000` fail. Their traces were read briefly, and none is fixed.
+
+| Seed | Violation | What the trace shows |
+|---|---|---|
+| 530011307 | `recover` loses a row that a copy and the logs held | A restore from snapshots. The best copy of the range is on team 4, whose stream the logs have trimmed after version 6106215; the row is of team 3 at 6280019. Probably a case of [moved rows](moved-rows.md). |
+| 530010335 | `recover` lists all tenants as lost, although a copy and the logs hold them | The last member has a damaged RocksDB table. After a restart it logs nothing beyond `node_started` for 18 s, so the plan takes it for absent. Probably a slow or hung opening, as in seed 880899. |
+| 530014456 | A member is unreachable and has no copy at the deadline | Not read |
+| 530015501, 530017201 | A drained node keeps a role | Not read |
