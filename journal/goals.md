@@ -78,3 +78,9 @@ Speed work resumed once `recover` continued moved rows and kept the rows of dama
 - Two tests depend on the random draws, and are [diagnosed](open-leads.md) but not fixed: `BusyReadVersionProxiesRedirectTheirExcessClients` and
   `RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment/0`. `JoinerThatFailsEachVerificationIsReplaced` failed once, and is not diagnosed.
 - `tests/unit/client` has no case for mapped reads, and seeds do not run them.
+- No review names the deletion of `old_node_view_test.cpp` (df4446b0), `storage_fails_during_salvage.py` (3539ce87) or `isolated_node_accepts_revoked_credential.py` (18ec176b), or the cuts in
+  `disaster_scenario.cpp`, `stale_state.toml` and `single_history.toml`. A second model compared `role_demand_test.cpp` with `proxy_demand_test.cpp`, and found no assertion weakened; the changed tests of placement counts have no such check.
+- `docs/guarantees.md` has a limit for new clients without an `.incarnation` file. Whether 0.3.0 protected such a client has not been tested, so that promise may have become weaker.
+- These gains were not timed alone and alternately on an idle machine: the four changes of the [value cache](value-cache.md), which were timed together; the engine's read changes; the hot tenant, which is only simulated; and the hedges under overload.
+- Seeds do not run the sampling of `tenant status`, and none has reached the move of a log from a stalling disk or a shrinking value cache.
+- The last full CI passed at 196a4ae4. The later commits change only Markdown files.
