@@ -6,7 +6,7 @@
 - **Cause:** The first salvage removes the seed from its serving team before the verification. That team then has two members, so `is_needed_by_team` rejects the node with the intact copy.
   The salvage treated a copy that only lacked a node like no copy.
 - **Fix:** A team stays deferred while an unused former copy holds a range that would become empty, even if that loss is accepted. `recover` names the
-  [remedies](../../docs/operations.md#quarantined-data). A verification before the salvage would keep the whole cluster unavailable while it runs.
+  [remedies](../../docs/disaster-recovery.md#quarantined-data). A verification before the salvage would keep the whole cluster unavailable while it runs.
 - **Tests:** `FormerCopyChoice.SecondCopyWaitsForAReplicaAfterTheFirstFailsItsVerification` replaces the expected failure, which asked for the second copy at once. That would
   [leave the serving team with one replica](bug-former-copy-takes-replica-of-serving-team.md). `QuarantinedLastCopy.KeepsItsRangesDeferredAlthoughTheirLossIsAccepted` runs the salvage.
   On real processes, the acceptance exits 1 and empties nothing. After nodes are added, `recover` keeps 12,000 of 12,000 rows (one run).
