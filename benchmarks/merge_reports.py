@@ -51,6 +51,13 @@ def merge_latencies(reports: list[Report]) -> Report:
     }
 
 
+def merge_latencies_by_directory(reports: list[Report]) -> Report:
+    return {
+        directory: merge_latencies([item for item in reports if item["directory"] == directory])
+        for directory in sorted({report["directory"] for report in reports})
+    }
+
+
 def merge_timelines(reports: list[Report]) -> list[Report]:
     read_only: Counter[int] = Counter()
     writing: Counter[int] = Counter()
@@ -104,14 +111,20 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("paths", nargs="+", type=Path, metavar="FILE")
     parser.add_argument("--runs", type=int, help="fail unless there are this many reports")
+    parser.add_argument(
+        "--by-directory", action="store_true", help="add the latencies of each directory's reports"
+    )
     arguments = parser.parse_args()
     reports_by_workload: defaultdict[str, list[Report]] = defaultdict(list)
     for path in arguments.paths:
         for line in path.read_text().splitlines():
-            report = json.loads(line)
+            report = json.loads(line) | {"directory": str(path.parent)}
             reports_by_workload[report["workload"]].append(report)
     merged_reports = [merge_reports(reports) for reports in reports_by_workload.values()]
     for merged in merged_reports:
+        if arguments.by_directory:
+            reports = reports_by_workload[merged["workload"]]
+            merged["latency_ms_by_directory"] = merge_latencies_by_directory(reports)
         print(json.dumps(merged))
     report_count = sum(merged["runs"] for merged in merged_reports)
     if report_count == 0 or arguments.runs not in (None, report_count):

@@ -21,21 +21,14 @@ def fetch_status(cluster_file: str) -> tuple[float, dict[str, Any]]:
     return start_time, json.loads(result.stdout)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cluster_file")
-    parser.add_argument("--duration", type=float, default=20, help="seconds")
-    arguments = parser.parse_args()
-    start_time, first = fetch_status(arguments.cluster_file)
-    time.sleep(arguments.duration)
-    end_time, last = fetch_status(arguments.cluster_file)
-
+def print_role_usage(first: dict[str, Any], last: dict[str, Any], seconds: float) -> None:
+    """Prints the usage between two statuses that are `seconds` apart."""
     start_seconds = {(node["address"], node["pid"]): node["cpu_seconds"] for node in first["nodes"]}
     samples: defaultdict[str, list[tuple[float, int]]] = defaultdict(list)
     for node in last["nodes"]:
         if (key := (node["address"], node["pid"])) in start_seconds:
             role = "+".join(name for name in node["roles"] if name != "coordinator") or "spare"
-            cores = (node["cpu_seconds"] - start_seconds[key]) / (end_time - start_time)
+            cores = (node["cpu_seconds"] - start_seconds[key]) / seconds
             samples[role].append((cores, node["resident_bytes"]))
 
     print(f"generation {first['generation']} to {last['generation']}")
@@ -47,6 +40,17 @@ def main() -> None:
             f"{max(bytes_by_node) // 10**6:>8}"
         )
     print(f"total cores {sum(cores for usage in samples.values() for cores, _ in usage):.2f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cluster_file")
+    parser.add_argument("--duration", type=float, default=20, help="seconds")
+    arguments = parser.parse_args()
+    start_time, first = fetch_status(arguments.cluster_file)
+    time.sleep(arguments.duration)
+    end_time, last = fetch_status(arguments.cluster_file)
+    print_role_usage(first, last, end_time - start_time)
 
 
 if __name__ == "__main__":

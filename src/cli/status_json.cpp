@@ -56,6 +56,11 @@ Json convert_node(const ClusterStatus& status, const ObservedNode& node) {
       {"disk_total_bytes", report.disk_space.total_bytes},
       {"disk_available_bytes", report.disk_space.available_bytes},
       {"metrics", convert_metrics(node.metrics)}};
+  if (const std::optional<ProbeTimes>& times = report.probe_times) {
+    json["probe_seconds"] = {{"computation", to_seconds(times->computation)},
+                             {"round_trip", to_seconds(times->round_trip)},
+                             {"durable_write", to_seconds(times->durable_write)}};
+  }
   if (report.storage) json["storage"] = convert_storage(*report.storage);
   return json;
 }

@@ -42,6 +42,7 @@ CIRRUS_METRIC(controller_registered_node_count, "Nodes in the controller's regis
 CIRRUS_METRIC(sequencer_committed_version, "Highest version that is durable on all logs")
 CIRRUS_METRIC(sequencer_open_batch_count, "Batches that have a version and are not committed yet")
 CIRRUS_METRIC(sequencer_batches_total, "Batches that have been granted a version")
+CIRRUS_METRIC(sequencer_resolver_wait_seconds, "Time from the assignment of a version to the verdicts of all resolvers")
 
 CIRRUS_METRIC(commit_proxy_commits_total, "Committed transactions")
 CIRRUS_METRIC(commit_proxy_conflicts_total, "Commits that failed with a conflict")
@@ -51,6 +52,8 @@ CIRRUS_METRIC(commit_proxy_queued_bytes, "Work of the commits that wait for a ba
 CIRRUS_METRIC(commit_proxy_queue_seconds, "Time from the queueing of a commit to the submission of its batch")
 CIRRUS_METRIC(commit_proxy_resolution_seconds, "Time from a submission to its version and verdicts")
 CIRRUS_METRIC(commit_proxy_logging_seconds, "Time from the verdicts until all logs have synced")
+CIRRUS_METRIC(commit_proxy_slowest_peer_waits_total, "Batches that this log of a sole group acknowledged last")
+CIRRUS_METRIC(commit_proxy_slowest_peer_wait_seconds_total, "Time that those batches waited for the logs")
 
 CIRRUS_METRIC(read_version_proxy_transactions_total, "Transactions that have requested a read version")
 CIRRUS_METRIC(read_version_proxy_batches_total, "Batches of read version requests")
@@ -58,6 +61,9 @@ CIRRUS_METRIC(read_version_proxy_first_read_hits_total, "First reads that no wri
 CIRRUS_METRIC(read_version_proxy_first_read_misses_total, "First reads that clients must repeat")
 CIRRUS_METRIC(read_version_proxy_queue_seconds, "Time from the arrival of a request to the sending of its batch")
 CIRRUS_METRIC(read_version_proxy_confirmation_seconds, "Time from the sending of a batch to its last answer")
+CIRRUS_METRIC(read_version_proxy_resolver_wait_seconds, "The part of the confirmation in which only resolvers have not answered")
+CIRRUS_METRIC(read_version_proxy_slowest_peer_waits_total, "Batches that this log or sequencer answered last")
+CIRRUS_METRIC(read_version_proxy_slowest_peer_wait_seconds_total, "Time that those batches waited for the logs and the sequencer")
 
 CIRRUS_METRIC(resolver_transactions_total, "Transactions checked for conflicts")
 CIRRUS_METRIC(resolver_rejections_total, "Transactions rejected")
@@ -76,6 +82,8 @@ CIRRUS_METRIC(log_batches_sent_total, "Stream batches sent to subscribers")
 CIRRUS_METRIC(log_empty_batches_sent_total, "Stream batches without entries")
 CIRRUS_METRIC(log_batch_requests_total, "Requests for a batch of a paused stream")
 CIRRUS_METRIC(log_disk_batches_sent_total, "Stream batches that were read from the disk")
+CIRRUS_METRIC(log_reorder_wait_seconds, "Time that an early record waits for its predecessor")
+CIRRUS_METRIC(log_queue_seconds, "Time that the first record of a write waits for the previous write")
 CIRRUS_METRIC(log_sync_seconds, "Time from the start of a write until it is durable")
 
 CIRRUS_METRIC(storage_reads_total, "Answered point reads and pages of range reads")

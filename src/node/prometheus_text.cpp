@@ -79,7 +79,7 @@ void PrometheusText::add_roles(const std::vector<RoleMetrics>& roles) {
   for (const RoleMetrics& role : roles) {
     const std::string labels = fmt::format(R"(index="{}")", counts[role.kind]++);
     for (const Metric& metric : role.metrics) {
-      // A histogram's bucket has the form `name{label}`.
+      // A series with a label, such as a histogram's bucket, has the form `name{label}`.
       const std::string name = metric.name.substr(0, metric.name.find('{'));
       std::string own_label = metric.name.substr(name.size());
       if (!own_label.empty()) own_label = "," + own_label.substr(1, own_label.size() - 2);

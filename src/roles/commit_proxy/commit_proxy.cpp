@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/status/health_reporter.h"
+#include "cluster/status/slowest_peer_counter.h"
 #include "roles/commit_proxy/commit_queue.h"
 #include "roles/commit_proxy/expiry_gate.h"
 #include "roles/commit_proxy/growth_checker.h"
@@ -66,6 +67,7 @@ class CommitProxy final : public Role {
     std::vector<Metric> metrics = state_.get_metrics();
     metrics.push_back(make_metric("queued_bytes", queue_.get_queued_bytes()));
     queue_durations_.append_metrics("queue", metrics);
+    slowest_logs_.append_metrics(metrics);
     return metrics;
   }
 
@@ -187,14 +189,19 @@ class CommitProxy final : public Role {
 
   // Saves the hop through the sequencer, whose notice still answers the batch if a call fails.
   Task<> await_logs(Version version) {
+    const std::vector<RoleInstance>& logs = layout_.generation.log_groups.front().replicas;
     std::vector<rpc::Call<rpc::Empty>> calls;
-    for (const RoleInstance& log : layout_.generation.log_groups.front().replicas) {
+    calls.reserve(logs.size());
+    for (const RoleInstance& log : logs) {
       calls.push_back(context_.transport.call(log.get_endpoint(), AwaitDurableRequest{version}));
     }
-    for (rpc::Call<rpc::Empty>& call : calls) {
-      const Result<rpc::Empty> acknowledgment = co_await call;
+    PeerWait wait(get_time());
+    for (size_t index = 0; index < logs.size(); ++index) {
+      const Result<rpc::Empty> acknowledgment = co_await calls[index];
       if (!acknowledgment.is_ok()) co_return;
+      wait.record_reply(logs[index].node.address, get_time());
     }
+    slowest_logs_.record_wait(wait);
     state_.record_commit(version, get_time());
     send_output();
     changed_.notify_all();
@@ -258,6 +265,7 @@ class CommitProxy final : public Role {
   RequestId last_request_id_ = 0;
   std::multimap<Version, rpc::Responder<ReadVersionReply>> commit_waiters_;
   DurationHistogram queue_durations_;
+  SlowestPeerCounter slowest_logs_;
   TaskGroup tasks_;
   rpc::Service service_;
 };

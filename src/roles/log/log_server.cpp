@@ -80,9 +80,10 @@ void LogServer::handle_append(AppendMessage message) {
   is_contended_ = message.is_contended;
   if (message.is_contended) context_.runtime.request_polling();
   subscriptions_.record_append(message);
+  const Instant now = context_.runtime.get_time();
   if (record.previous_version > store_->get_last_version()) {
     gap_opened_.notify_all();
-    if (reorder_buffer_.insert(std::move(record))) return;
+    if (reorder_buffer_.insert(std::move(record), now)) return;
     set_failure(chain_failure_, make_error(ErrorCode::server_overloaded,
                                            "the records that wait for the successor of version {} "
                                            "exceed max_reorder_bytes {}",
@@ -91,7 +92,7 @@ void LogServer::handle_append(AppendMessage message) {
     return;
   }
   store_->append(std::move(record));
-  while (auto successor = reorder_buffer_.take_successor(store_->get_last_version())) {
+  while (auto successor = reorder_buffer_.take_successor(store_->get_last_version(), now)) {
     CIRRUS_PROBE("log appends a record that arrived early");
     store_->append(*std::move(successor));
   }
@@ -317,7 +318,8 @@ std::vector<Metric> LogServer::get_metrics() const {
       make_metric("empty_batches_sent_total", subscriptions_.get_empty_batch_count()),
       make_metric("batch_requests_total", subscriptions_.get_request_count()),
       make_metric("disk_batches_sent_total", subscriptions_.get_disk_batch_count())};
-  store_->get_sync_durations().append_metrics("sync", metrics);
+  reorder_buffer_.get_waits().append_metrics("reorder_wait", metrics);
+  store_->append_histograms(metrics);
   return metrics;
 }
 

@@ -65,10 +65,10 @@ void LogStore::append(LogRecord record) {
   record.known_committed_version = known_committed_version_;
 
   if (unwritten_groups_.empty() ||
-      unwritten_groups_.back().get_byte_count() >= options_.max_group_bytes) {
-    unwritten_groups_.emplace_back();
+      unwritten_groups_.back().frame.get_byte_count() >= options_.max_group_bytes) {
+    unwritten_groups_.push_back({.append_time = runtime_.get_time()});
   }
-  unwritten_groups_.back().add_record(record);
+  unwritten_groups_.back().frame.add_record(record);
   cache_.append(std::move(record));
   appended_.notify_all();
 }
@@ -91,6 +91,11 @@ void LogStore::trim(Version version) {
   }
 }
 
+void LogStore::append_histograms(std::vector<Metric>& metrics) const {
+  queue_durations_.append_metrics("queue", metrics);
+  sync_durations_.append_metrics("sync", metrics);
+}
+
 // One write is in flight at a time; the records that arrive meanwhile form the next group.
 Task<> LogStore::write_groups() {
   while (!is_closed_ || !unwritten_groups_.empty()) {
@@ -100,6 +105,7 @@ Task<> LogStore::write_groups() {
     }
     select_segment();
     const Instant start_time = runtime_.get_time();
+    queue_durations_.record_duration(start_time - unwritten_groups_.front().append_time);
     const Result<WrittenFrame> frame = co_await write_next_group();
     if (space_waiter_->has_lacked_space()) space_gauge_.record_failed_write();
     space_waiter_.reset();
@@ -139,7 +145,7 @@ void LogStore::record_frame(const WrittenFrame& frame) {
 
 void LogStore::select_segment() {
   const uint64_t capacity_bytes = segments_.get_capacity_bytes(active_segment_);
-  const uint64_t end_offset = write_offset_ + unwritten_groups_.front().get_byte_count();
+  const uint64_t end_offset = write_offset_ + unwritten_groups_.front().frame.get_byte_count();
   if (write_offset_ > 0 && end_offset > capacity_bytes) {
     if (std::optional<Segment> segment = segments_.take_segment()) {
       active_segment_ = *std::move(segment);
@@ -151,23 +157,23 @@ void LogStore::select_segment() {
 }
 
 Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
-  const uint64_t byte_count = unwritten_groups_.front().get_byte_count();
+  const uint64_t byte_count = unwritten_groups_.front().frame.get_byte_count();
   const bool should_measure_space = space_gauge_.count_frame(byte_count, runtime_.get_time());
   // A restart must detect the loss of this frame. The manifest's start_version shows that for the
   // frames of the recruitment, and the file's size for the later frames within `allocated_bytes`.
   // All others need the end marker.
   const bool is_first_frame = write_offset_ == 0;
   if (is_first_frame)
-    unwritten_groups_.front().set_allocated_bytes(active_segment_.allocated_bytes);
+    unwritten_groups_.front().frame.set_allocated_bytes(active_segment_.allocated_bytes);
   uint64_t max_unmarked_offset = is_first_frame ? 0 : active_segment_.allocated_bytes;
   if (is_recruitment_running() || (is_first_frame && active_segment_.number == 0))
     max_unmarked_offset = UINT64_MAX;
-  auto write_frame = [group = std::move(unwritten_groups_.front()), file = active_segment_.file,
-                      segment_key = directory_.get_segment_key(active_segment_.number),
-                      offset = write_offset_, block_bytes = options_.block_bytes,
-                      should_measure_space, directory = directory_, max_unmarked_offset,
-                      &file_system =
-                          runtime_.get_disk().get_file_system()]() -> Result<WrittenFrame> {
+  auto write_frame =
+      [group = std::move(unwritten_groups_.front().frame), file = active_segment_.file,
+       segment_key = directory_.get_segment_key(active_segment_.number), offset = write_offset_,
+       block_bytes = options_.block_bytes, should_measure_space, directory = directory_,
+       max_unmarked_offset,
+       &file_system = runtime_.get_disk().get_file_system()]() -> Result<WrittenFrame> {
     EncodedFrame frame = group.encode(segment_key, offset, block_bytes);
     CIRRUS_RETURN_IF_ERROR(file->write_durably(offset, frame.bytes));
     if (frame.info.end_offset > max_unmarked_offset) {

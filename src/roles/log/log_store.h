@@ -68,7 +68,7 @@ class LogStore {
   uint64_t get_spare_byte_count() const { return segments_.get_spare_byte_count(); }
   const SpaceGauge& get_space_gauge() const { return space_gauge_; }
   uint64_t get_sync_count() const { return sync_count_; }
-  const DurationHistogram& get_sync_durations() const { return sync_durations_; }
+  void append_histograms(std::vector<Metric>& metrics) const;
   StreamCache& get_cache() { return cache_; }
   const StreamCache& get_cache() const { return cache_; }
 
@@ -80,6 +80,11 @@ class LogStore {
   Suspension wait_for_append(Duration timeout) { return appended_.wait(timeout); }
 
  private:
+  struct UnwrittenGroup {
+    FrameBuilder frame;
+    Instant append_time;  // Of the first record.
+  };
+
   struct WrittenFrame {
     FrameInfo info;
     std::optional<DiskSpace> space;  // If it was measured after the write.
@@ -109,7 +114,7 @@ class LogStore {
   Version known_committed_version_;
   MonotonicValue durable_version_;
   StreamCache cache_;
-  std::deque<FrameBuilder> unwritten_groups_;
+  std::deque<UnwrittenGroup> unwritten_groups_;
   Condition appended_;
   Condition writes_ended_;
   std::optional<SpaceWaiter> space_waiter_;  // Of the write in flight.
@@ -117,6 +122,7 @@ class LogStore {
   Segment active_segment_;
   uint64_t write_offset_ = 0;
   uint64_t sync_count_ = 0;
+  DurationHistogram queue_durations_;
   DurationHistogram sync_durations_;
   SpaceGauge space_gauge_;
   SegmentPool segments_;

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "cluster/status/duration_histogram.h"
 #include "protocol/log_messages.h"
 
 namespace cirrus::log_role {
@@ -15,21 +16,27 @@ class ReorderBuffer {
   bool is_empty() const { return records_.empty(); }
 
   // Ignores a duplicate. Returns false, and drops the record, if the buffer is full.
-  bool insert(LogRecord record) {
+  bool insert(LogRecord record, Instant now) {
     const size_t record_bytes = compute_record_bytes(record);
     if (byte_count_ + record_bytes > max_bytes_) return false;
     const Version previous_version = record.previous_version;
-    if (records_.emplace(previous_version, std::move(record)).second) byte_count_ += record_bytes;
+    if (records_.try_emplace(previous_version, std::move(record), now).second) {
+      byte_count_ += record_bytes;
+    }
     return true;
   }
 
   // Removes and returns the record that follows `version`.
-  std::optional<LogRecord> take_successor(Version version) {
+  std::optional<LogRecord> take_successor(Version version, Instant now) {
     auto node = records_.extract(version);
     if (node.empty()) return std::nullopt;
-    byte_count_ -= compute_record_bytes(node.mapped());
-    return std::move(node.mapped());
+    auto& [record, arrival_time] = node.mapped();
+    byte_count_ -= compute_record_bytes(record);
+    waits_.record_duration(now - arrival_time);
+    return std::move(record);
   }
+
+  const DurationHistogram& get_waits() const { return waits_; }
 
   void clear() {
     records_.clear();
@@ -37,6 +44,11 @@ class ReorderBuffer {
   }
 
  private:
+  struct HeldRecord {
+    LogRecord record;
+    Instant arrival_time;
+  };
+
   static size_t compute_record_bytes(const LogRecord& record) {
     size_t byte_count = sizeof(record);
     for (const StreamPayload& part : record.payloads) {
@@ -47,7 +59,8 @@ class ReorderBuffer {
 
   size_t max_bytes_;
   size_t byte_count_ = 0;
-  std::map<Version, LogRecord> records_;  // By previous_version.
+  std::map<Version, HeldRecord> records_;  // By previous_version.
+  DurationHistogram waits_;
 };
 
 }  // namespace cirrus::log_role

@@ -62,6 +62,8 @@ void VersionBatcher::append_metrics(std::vector<Metric>& metrics) const {
   metrics.push_back(make_metric("batches_total", batch_count_));
   queue_durations_.append_metrics("queue", metrics);
   confirmation_durations_.append_metrics("confirmation", metrics);
+  resolver_waits_.append_metrics("resolver_wait", metrics);
+  slowest_peers_.append_metrics(metrics);
 }
 
 VersionBatcher::VersionFuture VersionBatcher::join_next_batch() { return get_next_batch().result; }
@@ -111,8 +113,9 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
   if (result.is_ok()) {
     balancer_.record_batch(request_count, result->total_request_count,
                            context_.views.get()->read_version_proxies.size(), send_time);
-    co_await query->collect_replies(
-        std::max(kMinResolverTimeout, context_.runtime.get_time() - send_time));
+    const Instant confirmation_time = context_.runtime.get_time();
+    co_await query->collect_replies(std::max(kMinResolverTimeout, confirmation_time - send_time));
+    resolver_waits_.record_duration(context_.runtime.get_time() - confirmation_time, request_count);
   }
   // One batch that waits for a slow log must not delay those that ask other log groups.
   pacer_.record_batch_end(
@@ -172,16 +175,20 @@ Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint
   for (const RoleInstance& log : logs) {
     confirmations.push_back(context_.transport.call(log.get_endpoint(), ConfirmOpenRequest{}));
   }
+  PeerWait wait(context_.runtime.get_time());
   Version durable_version = INT64_MAX;
   for (size_t index = 0; index < logs.size(); ++index) {
     const Result<ConfirmOpenReply> confirmation =
         co_await confirmations[index].get_result(deadline - context_.runtime.get_time());
     if (!confirmation.is_ok()) co_return convert_error(logs[index], confirmation.get_error());
     durable_version = std::min(durable_version, confirmation->durable_version);
+    wait.record_reply(logs[index].node.address, context_.runtime.get_time());
   }
   Result<CommittedVersionReply> reply =
       co_await version_call.get_result(deadline - context_.runtime.get_time());
   if (!reply.is_ok()) co_return convert_error(sequencer, reply.get_error());
+  wait.record_reply(sequencer.node.address, context_.runtime.get_time());
+  slowest_peers_.record_wait(wait);
   if (groups.size() == 1) {
     // These are all logs, and they acknowledge to the commit proxies before the sequencer knows.
     reply->committed_version = std::max(reply->committed_version, durable_version);

@@ -6,6 +6,7 @@
 #include "cluster/quotas/tenant_slots.h"
 #include "cluster/status/duration_histogram.h"
 #include "cluster/status/health_reporter.h"
+#include "cluster/status/slowest_peer_counter.h"
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/read_version_proxy/client_balancer.h"
@@ -86,6 +87,8 @@ class VersionBatcher {
   uint64_t batch_count_ = 0;
   DurationHistogram queue_durations_;
   DurationHistogram confirmation_durations_;
+  DurationHistogram resolver_waits_;
+  SlowestPeerCounter slowest_peers_;
   TaskGroup batch_tasks_;
   TaskGroup tasks_;
 };

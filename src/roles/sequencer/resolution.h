@@ -44,6 +44,8 @@ class Resolution {
   // `replies` answer the requests, in the same order.
   BatchVerdicts merge_replies(const std::vector<ResolveReply>& replies) const;
 
+  Instant get_start_time() const { return start_time_; }
+
  private:
   PackedList<SubmittedTransaction> transactions_;
   bool can_defer_blind_writes_;

@@ -35,9 +35,12 @@ class Sequencer final : public Role {
   Duration get_batch_wait() const override { return state_.get_batch_wait(get_time()); }
 
   std::vector<Metric> get_metrics() const override {
-    return {make_metric("committed_version", state_.get_chain().get_committed_version()),
-            make_metric("open_batch_count", state_.get_chain().get_open_batches().size()),
-            make_metric("batches_total", state_.get_batch_count())};
+    std::vector<Metric> metrics = {
+        make_metric("committed_version", state_.get_chain().get_committed_version()),
+        make_metric("open_batch_count", state_.get_chain().get_open_batches().size()),
+        make_metric("batches_total", state_.get_batch_count())};
+    state_.get_resolver_waits().append_metrics("resolver_wait", metrics);
+    return metrics;
   }
 
  private:

@@ -175,6 +175,7 @@ void SequencerState::start_batch(BatchKind kind, SubmitBatchMessage submission, 
 // A delta needs no verdict, but must not overtake the grant of an earlier version.
 void SequencerState::apply_verdicts(const std::vector<ResolveReply>& replies, Instant now) {
   auto& [batch, grant, resolution, delta] = unresolved_batches_.front();
+  resolver_waits_.record_duration(now - resolution.get_start_time());
   grant.is_growth_paused = !logs_short_of_space_.empty();
   for (const auto& [log, byte_count] : max_commit_bytes_by_log_) {
     grant.max_commit_bytes = std::min(byte_count, grant.max_commit_bytes.value_or(byte_count));

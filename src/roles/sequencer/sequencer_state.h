@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/status/duration_histogram.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/sequencer/resolution.h"
 #include "roles/sequencer/sequencer.h"
@@ -79,6 +80,7 @@ class SequencerState {
     return chain_.get_open_batches().empty() ? Duration() : now - progress_time_;
   }
   uint64_t get_batch_count() const { return batch_count_; }
+  const DurationHistogram& get_resolver_waits() const { return resolver_waits_; }
   bool is_contended(Instant now) const { return now < contention_end_; }
 
  private:
@@ -145,6 +147,7 @@ class SequencerState {
   Instant timer_deadline_;
   Instant progress_time_;
   Instant contention_end_;
+  DurationHistogram resolver_waits_;
   SequencerOutput output_;
 };
 
