@@ -30,7 +30,7 @@ There were two options:
 
 The second was chosen, at 7% and up to 200 µs, with lower costs for turns, sends and receives. The controller and the
 rate limiter were then 57% and 42% too low, and got a constant each; so did the resolver and the logs' disk jobs.
-docs/simulator.md lists the constants and the errors. The two smallest roles agree only in the scenario that was
+docs/design/simulator.md lists the constants and the errors. The two smallest roles agree only in the scenario that was
 fitted: with the shard map of `fleet`, one run had the controller 36% high and the rate limiter 32% low.
 
 ## Predictions with the constants frozen

@@ -22,7 +22,8 @@ def list_anchors(page: Path) -> set[str]:
 
 
 def find_broken_links() -> Iterator[str]:
-    for page in sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/**/*.md")]):
+    patterns = ("*.md", "docs/**/*.md", "tests/*/README.md", "journal/README.md")
+    for page in sorted(page for pattern in patterns for page in REPOSITORY.glob(pattern)):
         for link in re.findall(r"\]\((?!\w+://)([^)\s]+)\)", read_prose(page)):
             path, _, anchor = link.partition("#")
             target = page.parent / path if path else page

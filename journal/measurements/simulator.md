@@ -1,6 +1,6 @@
 # Runs of the simulator
 
-These are of versions up to 0.3.0. [The manual](../../docs/simulator.md#fleet) describes the scenarios.
+These are of versions up to 0.3.0. [The manual](../../docs/design/simulator.md#fleet) describes the scenarios.
 
 ## Fleet
 
@@ -74,3 +74,24 @@ varies by a factor of three with the host's other load.
 | The twenty ranges of the long run, 40 jobs at once | 2ff875f | 100 times real time | Medians of 62 to 78 |
 | Six such ranges, within 20 minutes | 3d855b9 | The same | 43 to 45 in four, then 161 and 163 |
 | `--scenario fleet` | 2ff875f | 10 minutes, 20 GB, recovery in 2 s | 490 s, 11.4 GB, 0.98 s (simulated) |
+
+## Mutations
+
+| Run | Commit | Caught |
+|---|---|---|
+| All mutations | 714633b | 350 of 355 |
+| The 13 that were added or changed between 714633b and f862b16 | f862b16 | 13 |
+| 146 further ones with a named test, whose source file or entry had changed since 714633b | 0c172cc | 145 |
+| The other 188 with a named test, except those that had just been checked singly | 99d39d5 | 187 |
+| The 16 without a named test | 49daae8 | 16, all within 103 seeds |
+| `--by-seeds`, on the 87 mutations of that time | 2ff875f | 86, all within 628 seeds; `range_tombstone_stays_in_level0` only delays a compaction |
+
+Each of the seven mutations that the runs without `--by-seeds` missed has since failed a new or stricter test.
+
+## Coverage and replay
+
+Seeds 1 to 2,000 reach 102 of the 104 probes (`--probes`, commit 5e1b44e). They miss *a copied checkpoint is damaged*
+and *storage detects damage during a read*.
+
+The optimized build gave the same trace hash as the sanitizer build in 26 of 26 seeds, and as the debug build in 13 of 13.
+The 26 cover every script and both engines.

@@ -4,7 +4,7 @@
 
 namespace cirrus::simulator {
 
-// Approximates the CPU time of real processes. docs/simulator.md compares the two.
+// Approximates the CPU time of real processes. docs/design/simulator.md compares the two.
 CpuModel make_calibrated_cpu_model();
 
 }  // namespace cirrus::simulator
