@@ -99,7 +99,7 @@ Each file records one design decision: the problem, the options with their measu
 
 ## Measurements
 
-- [The runs of earlier versions](measurements/)
+- [The runs of earlier versions, and of single features](measurements/)
 - [The baseline, and the comparison with FoundationDB](baseline.md)
 - [Calibrating the simulator's cost model](cost-model.md)
 - [What the fixes since 0.2.0 cost in throughput and recovery time](cost-of-fixes.md)
@@ -113,6 +113,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Defaults, typed input and test timing](defaults-and-input.md)
 - [Audit against the dependencies](dependency-audit.md)
 - [Checking client histories of real processes](independent-histories.md)
+- [The manual](manual.md)
 - [The simulator runs `recover` against an oracle](loss-oracle.md)
 - [Promises that were weaker than the brief, or disagreed](promise-corrections.md)
 - [Restored checks](restored-checks.md)

@@ -1,16 +1,15 @@
 # Open leads
 
-The README lists the open bugs, each with its test. Models that tested or fixed the code reported the items here, from reading unless a line says
+[Known issues](../docs/known-issues.md) lists the open bugs, each with its test. Models that tested or fixed the code reported the items here, from reading unless a line says
 otherwise. Paths are below `src/`.
 
 ## Bugs without a test
 
 | Bug | State |
 |---|---|
-| A client whose view comes from a node of 0.2.0 misses a restore. A controller of 0.2.0 gives up logs before a listing, and its distributor absent copies. A restored node of 0.2.0 joins an abandoned history, waits at the gap of a reinstated generation whose logs also run 0.2.0, and counts an uncorrected seed as the newest copy. With a node or client of 0.2.0, reads of the tenant map add no conflict (seen). | The simulator runs no code of 0.2.0. Sending `skipped_versions` with each read version would end the first. |
+| With a client of 0.2.0, reads of the tenant map add no conflict (seen). | The guarantees require a client of 0.3.0 or later. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | See `bug-replaced-file-is-zeroed-on-ext4-writeback.md`. |
-| If a host name resolves to changing subsets of its valid addresses, each change closes the connections to that node if it runs 0.2.0, which can cause a recovery (seen). A node of 0.2.0 also stays connected to a reassigned IP address (seen). | Such a node does not announce its address, so it looks like another one. It ends with the upgrade. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
@@ -76,10 +75,8 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | Freed inodes or quota of a log node count only after a backoff of 30 s, which each failed retry doubles up to 16 minutes. `status` does not name the cause meanwhile. |
 | | A node that is elected while it loses large packets does not resign for unanswered pings until its term commits. ENOSPC on a log of four nodes stopped commits for 5.3 and 5.6 s in two of three trials (seen on loaded cores). |
 | | A spare that was down while all coordinators were replaced had not rejoined 20 s after its start with the old cluster file (seen once). A waiting `drain` followed another cluster of the same name at the same addresses (seen once). |
-| | A sequencer of 0.2.0 ignores a new distributor's `expiry_version` and `key_reads`. |
-| | A term that ends between finding a forked history and recording it leaves no record, and a controller of 0.2.0 ignores the record. A blocked node of 0.2.0 keeps its term for 20 s (seen). |
+| | A term that ends between finding a forked history and recording it leaves no record. |
 | | One log reply without a witness starts `team_wait_`, which then keeps a controller from resigning for unanswered pings or a blocked port. |
-| | Against stateless nodes of 0.2.0, the new `recover` times out while it waits for the distributor (seen). |
 | | After 2 of 12 random restores at f3e28dd2, a spare still reported a stranded copy, as it did at 49daae83. A reinstatement for an outdated copy may raise `begin_version` above absent current ones. |
 | | A restarted node of a waiting history can find the restored controller and exit with `history_diverged` (seen repeatedly). A client of that history can get this error although its history is kept (seen twice). |
 | | If one team's seed is durable at a second loss of the logs and another's is not, `recover` lists all ranges, but keeps their rows (`DurableSeedDoesNotOutrankAnUnconvertedCopy`). A tenant that was deleted between the two losses may return. A copy that 0.2.0 wrote after a forced recovery has no `UnsalvagedFork`. |

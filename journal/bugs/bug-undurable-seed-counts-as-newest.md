@@ -5,7 +5,7 @@
   with their rows on a healthy team, and restored 8 deleted ones.
 - **Cause:** The seed durably stores the position just before its new team's first entry. That entry corrects its ranges and tenants, and is at first only in the logs.
   The salvage took the position for the version of the rows. Teammates that had copied the seed had the same marker.
-- **Fix:** The team records the version and the fork tenant number that the salvage found for the copy. The [marker](../../docs/design/storage.md#seeds), and so each
+- **Fix:** The team records the version and the fork tenant number that the salvage found for the copy. The [marker](../../docs/design/storage.md#bootstrap-replicas), and so each
   checkpoint, keeps them until the entry is durable, even if a recovery skips the entry. The next salvage and its forecast use them.
   The source's own position would not do: a copy that was ahead of the logs would count as abandoned in the next salvage.
 - **Tests:** `LogLossAfterSalvage.DoesNotDecideTheTenantsOfTheNextSalvage` and `PassesItsRowVersionToTeammates` fail without the fix. `SeedVersions.*` and four cases of
