@@ -189,3 +189,14 @@ The soak was repeated on commit 41f98f6 (`journal/measurements/fleet.md`), after
 either. A 512 MiB limit let the storage caches fill within minutes, so this time the memory has a plateau. The status was sampled from the
 client machine, because a replaced machine takes its own records with it. Once, a log disk at 20 operations/s
 let commits through about every 0.2 s for 5 s, and `hot-range`, whose commits are serial, built a backlog of 5.6 s.
+
+## Version 0.4.0 with 500 GB: the questions
+
+The native engine, availability zones and backups have run on one machine only, and no fleet has held more than 26 GB. One machine has neither
+the disk for 500 GB nor the cores for 1,000,000 transactions/s from 1,984 processes, and its round trips are a fiftieth of a fleet's.
+
+| Cluster | Question |
+|---|---|
+| 20 machines of one core | Do the steps work on separate machines: the S3 gateways, each fault, the replacement of a machine and the reports? |
+| The fleet, first run | Where does the time go in loading, at 250,000/s and at the highest rate, and what fails first? |
+| The fleet, second run | Does the final code meet the six goals for latency, faults, restore and rate? |

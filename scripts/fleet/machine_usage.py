@@ -17,6 +17,12 @@ def read_memory_bytes(label: str) -> int:
     return read_labelled_value("/proc/meminfo", label) * 1024
 
 
+def read_process_seconds(process_id: int) -> tuple[float, float]:
+    """Returns the user and the system time of all threads."""
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) / TICKS_PER_SECOND, int(fields[12]) / TICKS_PER_SECOND
+
+
 def count_tcp_segments() -> int:
     lines = Path("/proc/net/snmp").read_text().splitlines()
     names, values = (line.split() for line in lines if line.startswith("Tcp:"))
@@ -26,9 +32,7 @@ def count_tcp_segments() -> int:
 def read_counters(process_ids: list[int], interface: str) -> dict[str, float]:
     counters: defaultdict[str, float] = defaultdict(float)
     for process_id in process_ids:
-        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-        user_ticks, system_ticks = map(int, fields[11:13])
-        counters["cpu_seconds"] += (user_ticks + system_ticks) / TICKS_PER_SECOND
+        counters["cpu_seconds"] += sum(read_process_seconds(process_id))
         for label in ("read_bytes", "write_bytes"):
             counters[f"disk_{label}"] += read_labelled_value(f"/proc/{process_id}/io", label)
     counters["tcp_segments"] = count_tcp_segments()
