@@ -34,6 +34,7 @@ COLUMNS: dict[str, Callable[[Usage], float]] = {
     "Disk read MB/s": lambda usage: usage["disk_read_bytes"] / 1e6,
     "Disk write MB/s": lambda usage: usage["disk_write_bytes"] / 1e6,
     "Packets/s": lambda usage: usage["rx_packets"] + usage["tx_packets"],
+    "Retransmissions/s": lambda usage: usage["retransmissions"],
     "Network MB/s": lambda usage: (usage["rx_bytes"] + usage["tx_bytes"]) / 1e6,
     "Round trip ms": lambda usage: usage["round_trip_ms"],
 }

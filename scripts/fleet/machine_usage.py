@@ -23,10 +23,10 @@ def read_process_seconds(process_id: int) -> tuple[float, float]:
     return int(fields[11]) / TICKS_PER_SECOND, int(fields[12]) / TICKS_PER_SECOND
 
 
-def count_tcp_segments() -> int:
+def count_tcp_segments(*counter_names: str) -> int:
     lines = Path("/proc/net/snmp").read_text().splitlines()
     names, values = (line.split() for line in lines if line.startswith("Tcp:"))
-    return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
+    return sum(int(values[names.index(name)]) for name in counter_names)
 
 
 def read_counters(process_ids: list[int], interface: str) -> dict[str, float]:
@@ -35,7 +35,7 @@ def read_counters(process_ids: list[int], interface: str) -> dict[str, float]:
         counters["cpu_seconds"] += sum(read_process_seconds(process_id))
         for label in ("read_bytes", "write_bytes"):
             counters[f"disk_{label}"] += read_labelled_value(f"/proc/{process_id}/io", label)
-    counters["tcp_segments"] = count_tcp_segments()
+    counters["tcp_segments"] = count_tcp_segments("InSegs", "OutSegs")
     for path in Path("/sys/class/net", interface, "statistics").glob("?x_packets"):
         counters["packets"] += int(path.read_text())
     counters["steal_seconds"] = int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND

@@ -14,7 +14,12 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from machine_usage import TICKS_PER_SECOND, read_memory_bytes, read_process_seconds
+from machine_usage import (
+    TICKS_PER_SECOND,
+    count_tcp_segments,
+    read_memory_bytes,
+    read_process_seconds,
+)
 
 SECTOR_BYTES = 512
 DISCARD_PORT = 9
@@ -30,6 +35,7 @@ def read_machine_counters(interface: str) -> dict[str, float]:
     counters["busy"] = sum(seconds.values())
     pressure = Path("/proc/pressure/cpu").read_text().split()
     counters["cpu_pressure"] = int(pressure[4].removeprefix("total=")) / 1e6
+    counters["retransmissions"] = count_tcp_segments("RetransSegs")
     for name in ("rx_packets", "tx_packets", "rx_bytes", "tx_bytes"):
         counters[name] = int(Path("/sys/class/net", interface, "statistics", name).read_text())
     for device in Path("/sys/block").glob("*/device"):
