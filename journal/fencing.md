@@ -46,3 +46,19 @@ writes the incarnation as pending.
 
 `ClientOfWaitingHistory.*` runs with and without a forced change and a mark. Two former tests expected opposite results for an outage of the later history,
 one as the remedy and one as a known issue. The client now waits in that outage, and the remedy is to wipe the later nodes or to replace the cluster file.
+
+### Reused addresses
+
+The account of addresses had replaced the objection of 0.3.0, but is not a superset of it. A model found this when it compared both releases on real processes. The coordinators
+move from A, B, C to A, D, E, and back after a snapshot. A, D and E are restored without marks, and cannot reach B and C. The table counts the new clients with the file A, B, C
+that committed in the restored history, of five:
+
+| The change back | 0.3.0 | f7df38b6 | f7df38b6, with the `.incarnation` file |
+|---|---|---|---|
+| `drain` | 0 | 5 | 5 |
+| `force-coordinators` | 0 | 5 | 0 |
+| `drain`, to new addresses instead of B and C | 0 | 0 | 0 |
+
+The client now applies both rules, with the conditions of 0.3.0 for the objection. Comparing membership numbers would be shorter, but a restored history that changes
+its coordinators overtakes the later one. Only the first view of a stream is checked, so a change of the coordinators makes no running client connect to all of them.
+A new client whose outdated file has a silent majority waits 0.6 s, as in 0.3.0.

@@ -1,6 +1,7 @@
 #include "client/connection/history_check.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/probe.h"
 #include "cluster/call_set.h"
@@ -10,7 +11,7 @@ namespace cirrus::client {
 namespace {
 
 constexpr Duration kAnswerTimeout = 1500ms;
-// How long silent addresses delay a client for which may_predate_former_coordinators() holds.
+// How long silent addresses delay a client if only their objection can refuse the view.
 constexpr Duration kObjectionTimeout = 600ms;
 
 // Disk formats 1 and 2 record no former coordinators. A cluster file with an incarnation is newer
@@ -33,6 +34,83 @@ bool has_coordinators_of(const Membership& membership, const ClientView& view) {
   return std::ranges::is_permutation(get_addresses(membership.coordinators), view.coordinators);
 }
 
+// The first recovery after a restore skips versions.
+bool may_be_restored(const ClientView& view) { return !view.skipped_versions.empty(); }
+
+rpc::Call<ElectionState> request_election_state(rpc::Transport& transport, const Address& node) {
+  return transport.call({node, kCoordinatorService}, GetElectionRequest{});
+}
+
+// Whether `node` is a member of a set that is not changing, and is not that of `view`.
+bool is_member_of_other_set(const Address& node, const ElectionState& state,
+                            const ClientView& view) {
+  return state.membership.has_value() && state.next_coordinators.empty() &&
+         std::ranges::count(get_addresses(state.membership->coordinators), node) > 0 &&
+         !has_coordinators_of(*state.membership, view);
+}
+
+// Returns the epoch of the other set if a majority of `listed_nodes` are members of one. A majority
+// of that set must confirm it, because a minority can have missed its replacement.
+Task<std::optional<uint64_t>> find_objecting_epoch(rpc::Transport& transport,
+                                                   const ClientView& view,
+                                                   const std::vector<Address>& listed_nodes) {
+  CallSet<Address, ElectionState> calls(transport.get_runtime(), kObjectionTimeout);
+  std::vector<Address> asked_nodes;
+  const auto ask_once = [&](const Address& node) {
+    if (std::ranges::count(asked_nodes, node) > 0) return;
+    asked_nodes.push_back(node);
+    calls.add(node, request_election_state(transport, node));
+  };
+  std::ranges::for_each(listed_nodes, ask_once);
+
+  const size_t required_count = get_majority_size(listed_nodes.size());
+  size_t pending_count = listed_nodes.size();  // Both count only `listed_nodes`.
+  size_t objection_count = 0;
+  std::vector<Address> retried_nodes;
+  std::map<uint64_t, size_t> counts_by_membership;
+  std::optional<uint64_t> epoch;
+  while (objection_count < required_count || !epoch.has_value()) {
+    if (objection_count + pending_count < required_count) co_return std::nullopt;
+    const auto completion = co_await calls.read_next();
+    if (!completion.has_value()) co_return std::nullopt;
+    const auto& [node, state] = *completion;
+    // The connection may be older than a restart of the node.
+    if (state.has_error(ErrorCode::connection_failed) &&
+        std::ranges::count(retried_nodes, node) == 0) {
+      retried_nodes.push_back(node);
+      calls.add(node, request_election_state(transport, node));
+      continue;
+    }
+    const size_t listed_count = std::ranges::count(listed_nodes, node);
+    pending_count -= listed_count;
+    if (!state.is_ok() || !is_member_of_other_set(node, *state, view)) continue;
+    objection_count += listed_count;
+    const Membership& membership = *state->membership;
+    const size_t confirmation_count = ++counts_by_membership[membership.number];
+    if (confirmation_count >= get_majority_size(membership.coordinators.size())) {
+      epoch = membership.get_epoch();
+    }
+    std::ranges::for_each(get_addresses(membership.coordinators), ask_once);
+  }
+  co_return epoch;
+}
+
+// Whether an operator's command has superseded `epoch` with the coordinators of `view`.
+Task<bool> has_later_epoch(rpc::Transport& transport, const ClientView& view, uint64_t epoch) {
+  CallSet<Address, ElectionState> calls(transport.get_runtime(), kAnswerTimeout);
+  for (const Address& node : view.coordinators) {
+    calls.add(node, request_election_state(transport, node));
+  }
+  while (const auto completion = co_await calls.read_next()) {
+    const Result<ElectionState>& state = completion->result;
+    if (!state.is_ok() || !state->membership.has_value()) continue;
+    if (has_coordinators_of(*state->membership, view)) {
+      co_return state->membership->get_epoch() > epoch;
+    }
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Status check_lineage(const ClientView& view, const ClusterFile& cluster_file) {
@@ -49,8 +127,7 @@ Status check_lineage(const ClientView& view, const ClusterFile& cluster_file) {
 
 Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView& view,
                                      const ClusterFile& cluster_file) {
-  // The first recovery after a restore skips versions.
-  if (view.skipped_versions.empty()) co_return true;
+  if (!may_be_restored(view)) co_return true;
 
   std::vector<Address> unknown_addresses = cluster_file.coordinators;
   size_t accounted_count = std::erase_if(
@@ -63,7 +140,7 @@ Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView
   CallSet<Address, ElectionState> calls(transport.get_runtime(),
                                         does_silence_count ? kObjectionTimeout : kAnswerTimeout);
   for (const Address& address : unknown_addresses) {
-    calls.add(address, transport.call({address, kCoordinatorService}, GetElectionRequest{}));
+    calls.add(address, request_election_state(transport, address));
   }
   while (const auto completion = co_await calls.read_next()) {
     const Result<ElectionState>& state = completion->result;
@@ -73,6 +150,20 @@ Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView
     if (is_accounted && ++accounted_count == required_count) co_return true;
   }
   co_return false;
+}
+
+Task<bool> is_view_contradicted(rpc::Transport& transport, const ClientView& view,
+                                const ClusterFile& cluster_file) {
+  const std::vector<Address>& listed_nodes = cluster_file.coordinators;
+  if (!may_be_restored(view) || std::ranges::is_permutation(listed_nodes, view.coordinators)) {
+    co_return false;
+  }
+  const std::optional<uint64_t> epoch =
+      co_await find_objecting_epoch(transport, view, listed_nodes);
+  if (!epoch.has_value()) co_return false;
+  CIRRUS_PROBE("most addresses of a cluster file run other coordinators than the view");
+  const bool is_superseded = co_await has_later_epoch(transport, view, *epoch);
+  co_return !is_superseded;
 }
 
 }  // namespace cirrus::client

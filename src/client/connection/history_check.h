@@ -20,4 +20,9 @@ Status check_lineage(const ClientView& view, const ClusterFile& cluster_file);
 Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView& view,
                                      const ClusterFile& cluster_file);
 
+// Returns whether a majority of the file's addresses answer as the coordinators of a current set
+// other than that of `view`. A later history can reuse addresses that `view` accounts for.
+Task<bool> is_view_contradicted(rpc::Transport& transport, const ClientView& view,
+                                const ClusterFile& cluster_file);
+
 }  // namespace cirrus::client

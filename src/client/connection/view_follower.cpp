@@ -228,10 +228,10 @@ void ViewFollower::open_stream(const Address& node) {
 Task<> ViewFollower::read_views(Address node) {
   rpc::Stream<ClientView> stream =
       transport_.open_stream({node, kClientViewService}, WatchClientViewRequest{});
-  while (true) {
+  for (bool is_first_view = true;; is_first_view = false) {
     Result<ClientView> view = co_await stream.read_next();
     Status history_status;
-    if (view.is_ok()) history_status = co_await check_history(*view);
+    if (view.is_ok()) history_status = co_await check_history(*view, is_first_view);
     pending_nodes_.erase(node);
     // A stream from before the first view may lead to another instance.
     if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
@@ -264,20 +264,26 @@ Task<> ViewFollower::read_views(Address node) {
   if (!is_confirmed_) stream_changed_.notify_all();
 }
 
-Task<Status> ViewFollower::check_history(ClientView view) {
+Task<Status> ViewFollower::check_history(ClientView view, bool is_first_view) {
   const ClusterFile cluster_file = discovery_.get_cluster_file();
   const bool is_accounted = co_await is_cluster_file_accounted(transport_, view, cluster_file);
+  // A restore ends the node's streams, so later views continue the history of the first.
+  bool is_contradicted = false;
+  if (is_accounted && is_first_view) {
+    is_contradicted = co_await is_view_contradicted(transport_, view, cluster_file);
+  }
   const Status lineage_status = check_lineage(view, cluster_file);
-  if (is_accounted || (!view_.has_value() && !lineage_status.is_ok())) co_return lineage_status;
+  if (is_accounted && !is_contradicted) co_return lineage_status;
+  if (!view_.has_value() && !lineage_status.is_ok()) co_return lineage_status;
   // The file's majority may yet answer, unless an operator has begun the history of `view`.
   const bool is_superseded = view_.has_value() && !view_->lineage.contains(view.lineage.get_id());
   co_return make_error(
       is_superseded ? ErrorCode::history_diverged : ErrorCode::unavailable,
-      "the coordinators {} run a history that never had most addresses of the cluster file {}, as "
-      "after a restore from snapshots; start the nodes at those addresses, or to use that history, "
-      "open the database with the cluster file of one of its nodes",
+      "the coordinators {} run a history that {} most addresses of the cluster file {}, as after a "
+      "restore from snapshots; start the nodes at those addresses, or to use that history, open "
+      "the database with the cluster file of one of its nodes",
       ClusterFile{cluster_file.cluster_id, view.coordinators}.to_string(),
-      cluster_file.to_string());
+      is_contradicted ? "differs from that of" : "never had", cluster_file.to_string());
 }
 
 // View ids repeat after an unannounced restore from snapshots, so a suspected view

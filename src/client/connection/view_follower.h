@@ -59,7 +59,7 @@ class ViewFollower {
   void open_stream_to_former_proxy();
   void open_stream_to_stored_coordinator();
   Task<> read_views(Address node);
-  Task<Status> check_history(ClientView view);
+  Task<Status> check_history(ClientView view, bool is_first_view);
   bool should_adopt(const ClientView& view) const;
   void adopt_view(ClientView view);
 

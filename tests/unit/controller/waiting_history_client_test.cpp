@@ -7,6 +7,35 @@
 namespace cirrus::simulator {
 namespace {
 
+class ClientWithClusterFile : public SingleHistory {
+ protected:
+  Database& open_database() {
+    DatabaseOptions options;
+    options.on_cluster_file_change = [this](const ClusterFile&) { ++file_change_count; };
+    Process& client = cluster->get_client();
+    return client.emplace<Database>(client.get_runtime(), cluster_file, std::move(options));
+  }
+
+  bool try_commit(Database& database) {
+    const auto write_key = [](Transaction& transaction) -> Task<Status> {
+      transaction.set("key", "value");
+      co_return Status();
+    };
+    const std::optional<Status> status = get_world().try_run(
+        cluster->get_client(), run_transaction(database, database.get_default_tenant(), write_key),
+        20s);
+    return status.has_value() && status->is_ok();
+  }
+
+  void expect_wait(Database& database) {
+    EXPECT_FALSE(try_commit(database));
+    EXPECT_EQ(file_change_count, 0);
+  }
+
+  ClusterFile cluster_file;
+  int file_change_count = 0;
+};
+
 struct ForkOptions {
   bool is_change_forced = false;  // Whether the later history has its own incarnation.
   bool is_restore_marked = false;
@@ -14,7 +43,7 @@ struct ForkOptions {
 
 // The restored history serves, and the later one is paused. `coordinators[0]` is a coordinator of
 // both. `cluster_file` is that of the later history, and has no incarnation.
-class ClientOfWaitingHistory : public SingleHistory,
+class ClientOfWaitingHistory : public ClientWithClusterFile,
                                public testing::WithParamInterface<ForkOptions> {
  protected:
   void SetUp() override {
@@ -56,31 +85,8 @@ class ClientOfWaitingHistory : public SingleHistory,
     get_world().run_for(60s);
   }
 
-  Database& open_database() {
-    DatabaseOptions options;
-    options.on_cluster_file_change = [this](const ClusterFile&) { ++file_change_count; };
-    Process& client = cluster->get_client();
-    return client.emplace<Database>(client.get_runtime(), cluster_file, std::move(options));
-  }
-
-  bool try_commit(Database& database) {
-    const auto write_key = [](Transaction& transaction) -> Task<Status> {
-      transaction.set("key", "value");
-      co_return Status();
-    };
-    const std::optional<Status> status = get_world().try_run(
-        cluster->get_client(), run_transaction(database, database.get_default_tenant(), write_key),
-        20s);
-    return status.has_value() && status->is_ok();
-  }
-
   void resume_later_nodes() {
     for (Process* node : later_nodes) node->resume();
-  }
-
-  void expect_wait(Database& database) {
-    EXPECT_FALSE(try_commit(database));
-    EXPECT_EQ(file_change_count, 0);
   }
 
   // Only a history that no operator has superseded can continue.
@@ -93,9 +99,7 @@ class ClientOfWaitingHistory : public SingleHistory,
   }
 
   ProcessList later_nodes;
-  ClusterFile cluster_file;
   Database* running_database = nullptr;
-  int file_change_count = 0;
 };
 
 TEST_P(ClientOfWaitingHistory, ClientWithThreeOfFiveAddressesIgnoresTheRestoredCoordinator) {
@@ -159,6 +163,100 @@ INSTANTIATE_TEST_SUITE_P(EachFork, ClientOfWaitingHistory,
                                               info.param.is_change_forced ? "Forced" : "Ordinary",
                                               info.param.is_restore_marked ? "Marked" : "Unmarked");
                          });
+
+// The coordinators of the later history are former coordinators of the restored one, which has no
+// mark and cannot reach them. The parameter is whether the later change is forced.
+class ClientOfReusedAddresses : public ClientWithClusterFile,
+                                public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_cluster(
+        {.machines = std::vector<MachineLayout>(3, {NodeCapabilities()}), .coordinator_count = 3});
+    cluster_file = cluster->get_cluster_file();
+    coordinators = cluster->get_nodes();
+    reused_nodes = {coordinators[1], coordinators[2]};
+    const ProcessList added_nodes = {cluster->add_machine({NodeCapabilities()}).nodes[0],
+                                     cluster->add_machine({NodeCapabilities()}).nodes[0]};
+    const ProcessList restored_nodes = {coordinators[0], added_nodes[0], added_nodes[1]};
+    ASSERT_NO_FATAL_FAILURE(drain_and_wipe(reused_nodes));
+    expect_coordinators(restored_nodes);
+    take_snapshots(restored_nodes);
+
+    for (Process* node : reused_nodes) node->restart();
+    if (GetParam()) {
+      for (Process* node : added_nodes) node->crash();
+      get_world().run_for(5s);
+      ASSERT_TRUE(force_change(coordinators).is_ok());
+    } else {
+      ASSERT_NO_FATAL_FAILURE(drain_and_wipe(added_nodes));
+    }
+    expect_coordinators(coordinators);
+
+    get_network().partition(reused_nodes, restored_nodes);
+    restore_snapshots();
+    for (Process* node : reused_nodes) node->restart();
+    get_world().run_for(30s);
+    ASSERT_TRUE(fetch_status_at(added_nodes).is_available);
+  }
+
+  void drain_and_wipe(const ProcessList& nodes) {
+    get_world().run_for(30s);
+    const std::vector<NodeId> ids = {get_node_id(*nodes[0]), get_node_id(*nodes[1])};
+    ASSERT_TRUE(configure({.nodes_to_drain = ids}).is_ok());
+    get_world().run_for(60s);
+    for (Process* node : nodes) {
+      node->crash();
+      node->wipe_disk();
+    }
+  }
+
+  ProcessList reused_nodes;
+};
+
+TEST_P(ClientOfReusedAddresses, NewClientIgnoresTheRestoredHistoryWhileTheLaterOneAnswers) {
+  Database& database = open_database();
+  expect_wait(database);
+  for (Process* node : reused_nodes) node->crash();
+  EXPECT_TRUE(try_commit(database));
+}
+
+INSTANTIATE_TEST_SUITE_P(IsChangeForced, ClientOfReusedAddresses, testing::Bool());
+
+// Most addresses of `cluster_file` have missed their replacement, and the history may be a restore.
+class ClientWithOutdatedFile : public ClientWithClusterFile {
+ protected:
+  void SetUp() override {
+    ClientWithClusterFile::SetUp();
+    cluster_file = cluster->get_cluster_file();
+    outdated_nodes = {coordinators[1], coordinators[2]};
+    for (Process* node : cluster->get_nodes()) node->restart();
+    ASSERT_TRUE(cluster->set_value("key", "value").is_ok());
+    ASSERT_NE(cluster->inspect().view->state.history.branch_version, 0);
+  }
+
+  ProcessList outdated_nodes;
+};
+
+TEST_F(ClientWithOutdatedFile, SupersededMajorityDoesNotContradictTheForcedCoordinators) {
+  for (Process* node : outdated_nodes) node->crash();
+  ASSERT_TRUE(force_change(get_nodes_at(2)).is_ok());
+  expect_coordinators(get_nodes_at(2));
+  get_network().partition(outdated_nodes, get_other_nodes(outdated_nodes));
+  for (Process* node : outdated_nodes) node->restart();
+  get_world().run_for(5s);
+  EXPECT_TRUE(try_commit(open_database()));
+}
+
+TEST_F(ClientWithOutdatedFile, ReplacedMinorityDoesNotContradictTheCurrentCoordinators) {
+  for (int count = 0; count < 2; ++count) cluster->add_machine({kStatelessOnly});
+  get_world().run_for(20s);
+  get_network().partition(outdated_nodes, get_other_nodes(outdated_nodes));
+  get_world().run_for(60s);
+  const ClusterState state = describe_node(*coordinators[0]).view.value().state;
+  ASSERT_EQ(std::ranges::count(state.get_coordinator_addresses(), coordinators[1]->get_address()),
+            0);
+  EXPECT_TRUE(try_commit(open_database()));
+}
 
 // A restart of all nodes is indistinguishable from a restore.
 TEST_F(SingleHistory, OutdatedClusterFileWorksAfterARestartOfAllNodes) {
