@@ -29,8 +29,60 @@ control for a key is a drop or an acquisition has that key. Without any control,
 
 Afterwards 1,800 `restore`, 400 `lost-disks` and 300 `disaster` seeds passed. Two tests of `ReplayedDeletion` accepted a loss; they now require none, with appends and range clears on both teams.
 
+## Three further losses
+
+Each has a scripted scenario that failed before its fix. Only the chosen options were built.
+
+### Open copies before a retired generation
+
+Seed 530011307 of 196a4ae4 restored one team from after a move, and its destination from before. The only rows of the range were on a third, older snapshot, and a
+retired log continued them by 1.3 s. The first guess, a trimmed stream, was wrong: the generation was never reinstated. Both teams had a copy in the listed generations, and
+the rule for moved ranges counted only stranded copies, while every copy was still open and waiting for a view. The oracle was right. With only this fix, the seed has the same trace up to the plan, and passes.
+
+| Option | Verdict |
+|---|---|
+| Reinstate every retired log that exists | It raises the successor's `begin_version`, so current copies depend on that log. That has [lost commits](bugs/bug-late-team-drops-retired-logs.md). |
+| Count the open copies of current teams too | The same, for each returned machine. |
+| Ask the nodes for their ranges, and reinstate for a range that no copy holds in the listed generations | Chosen. It replaces two approximations, for stranded copies and for former members. The requests are sent only if a retired generation exists. |
+
+Reading the scanner for that case showed a second loss: it read each stream from the oldest rows up to the first gap, so newer rows behind the gap were not continued.
+A stream now has one scan for each readable interval. Tests: `StaggeredRestoreOfMoves.*`.
+
+An interval before a gap may have no control for a key, and the metadata does not describe it. The copy then tells: rows that it has not dropped are in its own stream, and a
+continuation stores the stream of its last batch (`continued_stream`). Without that, an interrupted continuation would predict less than the accepted plan.
+
+The new requests shifted the random backoff in `UnconfirmedLogOnFullDisk`, and its five cases failed. The fixture waited 10 ms if a first `status` showed a phase before `recruit`, and then
+asserted on three further ones, so a new attempt could begin after the first. It now asserts the same on the one that it has checked. The first guess, the bytes of `continued_stream`, was wrong.
+
+### Former copies
+
+| Option | Verdict |
+|---|---|
+| Make the former copy the node's own again, and let it replay | It gives up a replica before the plan is known to be valid, and needs a second path for moved ranges. |
+| Continue the seeded copy after the `Salvage` delta | The team would exist before its rows, and the logs could retire first. |
+| Apply the segments to the quarantined engine, beside the open replica | Chosen. It is the code for moved rows. The file `former-copy` is rewritten after each batch and at each opening, so it never leads the engine. |
+
+A former copy also lost against any older copy, because it was used only for ranges without a source. It now wins if it is newer than the continued own copies, and blocks the
+acceptance of that loss if its node cannot serve it. Tests: `OutdatedLastCopy.*`, `NewestCopyInQuarantine.*`.
+
+| Test | Change |
+|---|---|
+| Three cases of `QuarantinedLastCopy` required the loss of the copy's age. | They require no loss. |
+| `FormerCopyChoice.SuppliesOnlyRangesThatNoOtherCopyHolds` required the older copy. | Its successor requires the newer one, and the own copy at equal versions. |
+| `UnreadableLastCopy.KeepsItsSeededTeamSuspended` removed the files before the plan, which the continuation now notices. | It removes them when the team is created. `VoidsThePlanThatWouldContinueIt` has the former order. |
+
+### Removed teams
+
+The teams to scan came from the metadata, the copies and the `RemoveTeam` deltas. The metadata's log group may have trimmed such a delta while another group retains the team's stream.
+
+| Option | Verdict |
+|---|---|
+| Name the destination in the `drop_range` control | Existing logs lack it. |
+| Try every id below the next one | A lossy recovery skips about 100,000 ids. |
+| Ask the logs for their streams | Chosen. The index keeps the set, at one hash insertion for each stream of a frame. It replaces the scan of the deltas. |
+
+Test: `RemovedTeam.ContinuesRowsAlthoughNoLogHasItsRemoval`.
+
 ## Left open
 
 - The distributor scans the streams again in each step. That reads all retained logs several times, and was not timed on a large cluster.
-- A former copy in quarantine reads no logs.
-- A team that a range only passed through is found from its `RemoveTeam` delta. If that log group has trimmed the delta, and no copy of the team runs, the chain ends there.

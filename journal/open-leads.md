@@ -131,7 +131,7 @@ Five of `--seeds 530000001..530020000` fail. Their traces were read briefly, and
 
 | Seed | Violation | What the trace shows |
 |---|---|---|
-| 530011307 | `recover` loses a row that a copy and the logs held | A restore from snapshots. The best copy of the range is on team 4, whose stream the logs have trimmed after version 6106215; the row is of team 3 at 6280019. Probably a case of [moved rows](moved-rows.md). |
+| 530011307 | `recover` loses a row that a copy and the logs held | [Fixed](moved-rows.md#open-copies-before-a-retired-generation): a retired generation was not reinstated. |
 | 530010335 | `recover` lists all tenants as lost, although a copy and the logs hold them | The last member has a damaged RocksDB table. After a restart it logs nothing beyond `node_started` for 18 s, so the plan takes it for absent. Probably a slow or hung opening, as in seed 880899. |
 | 530014456 | A member is unreachable and has no copy at the deadline | Not read |
 | 530015501, 530017201 | A drained node keeps a role | Not read |

@@ -29,4 +29,24 @@ struct ContinueRowsMessage {
   CIRRUS_FIELDS((1, copy_version), (2, segments));
 };
 
+// The same for the FormerCopy with `id`, whose node may serve another copy.
+struct ContinueFormerCopyMessage {
+  static constexpr rpc::MessageSpec kSpec{"storage.continue_former_copy"};
+
+  uint64_t id = 0;
+  ContinueRowsMessage rows;
+  CIRRUS_FIELDS((1, id), (2, rows));
+};
+
+struct LoggedStreams {
+  std::vector<StreamId> streams;  // Sorted.
+  CIRRUS_FIELDS((1, streams));
+};
+
+// Asks a log for the streams of its durable entries. The reply may include trimmed ones.
+struct ListStreamsRequest {
+  static constexpr rpc::MessageSpec kSpec{"log.list_streams"};
+  using Reply = LoggedStreams;
+};
+
 }  // namespace cirrus

@@ -20,7 +20,10 @@ struct HeldRange {
   bool is_complete = false;
   // If not 0, the range left the team at this version, and the rows are those of that version.
   Version dropped_version = 0;
-  CIRRUS_FIELDS((1, range), (2, is_owned), (3, is_complete), (5, dropped_version));
+  // If a plan has continued the dropped rows, the stream that it read last.
+  std::optional<StreamId> continued_stream;
+  CIRRUS_FIELDS((1, range), (2, is_owned), (3, is_complete), (5, dropped_version),
+                (6, continued_stream));
 };
 
 // A node's copy of a team's data, at its committed version.
@@ -156,7 +159,7 @@ struct LossReport {
   std::vector<Bytes> removed_tenants;
   // Set with `last_kept_version` if a node knows that later versions were committed: the last one.
   std::optional<Version> last_committed_version;
-  // The nodes that have a FormerCopy of rows that would become empty, but must serve another copy.
+  // The nodes that have a FormerCopy with better rows than `parts`, but must serve another copy.
   // While there is one, the team stays deferred although `id` is accepted.
   std::vector<Address> unused_former_copies;
   // The members with CopyDescription::is_scan_pending. They keep the team deferred too.

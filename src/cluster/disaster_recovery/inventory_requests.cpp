@@ -8,19 +8,7 @@ namespace {
 constexpr Duration kReplyTimeout = 2s;
 constexpr Duration kTenantListTimeout = 10s;
 
-bool has_range_without_copy(const CopySurvey& copies) {
-  RangeMap<bool> held_ranges(kAbsoluteKeyEnd);
-  for (const auto& [node, copy] : copies) {
-    if (copy.description.state == CopyDescription::State::changing) continue;
-    for (const HeldRange& held : copy.description.ranges) {
-      if (held.is_complete && held.is_owned) held_ranges.assign(held.range, true);
-    }
-  }
-  for (const auto held : held_ranges) {
-    if (!held.value) return true;
-  }
-  return false;
-}
+}  // namespace
 
 // A node scans its quarantine directories for this reply, so a hung disk offers no former copy.
 Task<> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies) {
@@ -34,8 +22,6 @@ Task<> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies) {
       copies.at(completion->key).former_copies = std::move(completion->result->copies);
   }
 }
-
-}  // namespace
 
 Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopySurvey& copies,
                                      DescribeCopyRequest request, std::set<NodeId> nodes_to_close) {
@@ -55,7 +41,6 @@ Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopySurvey& copi
           copies.at(node).holder.node.address.to_string(), reply.get_error().to_string());
     }
   }
-  if (has_range_without_copy(copies)) co_await fetch_former_copies(transport, copies);
   co_return status;
 }
 

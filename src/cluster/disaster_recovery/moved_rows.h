@@ -1,6 +1,7 @@
 #pragma once
 
-// Works out, without I/O, how far the streams of other teams continue rows that have changed teams.
+// Works out, without I/O, how far the logs continue rows whose own stream does not: those that have
+// changed teams, and those of a FormerCopy.
 //
 // Invariant: the segments of a key are adjacent, begin at the version of its rows, and each is in a
 // stream that received the key's mutations throughout it.
@@ -28,11 +29,12 @@ struct StreamScan {
   std::vector<RangeControl> controls;  // In version order.
 };
 
-using StreamScans = std::map<TeamId, StreamScan>;
+// A gap in the logs separates the scans of one team.
+using StreamScans = std::multimap<TeamId, StreamScan>;
 
 struct StreamScanPlan {
-  std::set<Version> row_versions;  // A scan begins at the first one that its logs supply.
-  std::set<TeamId> teams;          // The scan adds those that the metadata has removed since.
+  std::set<Version> row_versions;  // A scan begins at each one that no earlier scan has reached.
+  std::set<TeamId> teams;          // The scan adds all others whose streams the logs hold.
   Timeline forced_timeline;
 };
 
@@ -41,8 +43,9 @@ StreamScanPlan plan_stream_scans(const SalvageSources& sources);
 
 using RowContinuations = std::map<NodeId, ContinueRowsMessage>;
 
-// Adds to `survey` the rows that the nodes will hold once they have applied the returned messages.
-RowContinuations predict_continued_rows(const Metadata& metadata, const ClusterState& state,
-                                        const StreamScans& scans, CopySurvey& survey);
+// Chooses the former copies of `survey`, and adds the rows that the nodes will hold once they have
+// applied the returned messages.
+RowContinuations predict_best_sources(const Metadata& metadata, const ClusterState& state,
+                                      const StreamScans& scans, CopySurvey& survey);
 
 }  // namespace cirrus

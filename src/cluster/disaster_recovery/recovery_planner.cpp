@@ -78,8 +78,7 @@ class RecoveryPlanner {
 
   RecoveryPlan make_plan() {
     advance_copies();
-    predict_continued_rows(metadata_, state_, inventory_.stream_scans, copies_);
-    choose_former_copies(metadata_, state_, copies_);
+    predict_best_sources(metadata_, state_, inventory_.stream_scans, copies_);
     const SalvageSources sources(metadata_, state_, copies_);
     RecoveryPlan plan{.state = PlanState::planned,
                       .generation = inventory_.stored_state.generations.back().id,
@@ -362,6 +361,12 @@ std::vector<Version> list_replay_positions(const ClusterState& state, const Copy
       positions.push_back(position);
   }
   return positions;
+}
+
+bool may_need_former_copies(RecoveryInventory inventory) {
+  RecoveryPlanner(inventory).advance_copies();
+  return may_need_former_copies(
+      SalvageSources(inventory.metadata, inventory.recovered_state, inventory.copies));
 }
 
 StreamScanPlan plan_stream_scans(RecoveryInventory inventory) {

@@ -43,6 +43,9 @@ struct RecoveryInventory {
   StreamScans stream_scans;
 };
 
+// Whether the plan may use the `former_copies` of the inventory's nodes.
+bool may_need_former_copies(RecoveryInventory inventory);
+
 // Returns what to read for the `stream_scans` of an otherwise complete inventory.
 StreamScanPlan plan_stream_scans(RecoveryInventory inventory);
 

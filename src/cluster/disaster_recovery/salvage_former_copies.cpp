@@ -11,17 +11,8 @@ namespace {
 
 using enum CopyDescription::State;
 
-// Returns `ranges`, with the parts that have a source as incomplete.
-std::vector<HeldRange> exclude_ranges_with_source(const std::vector<HeldRange>& ranges,
-                                                  const RangeMap<RangeSource>& sources) {
-  std::vector<HeldRange> parts;
-  for (const HeldRange& held : ranges) {
-    for (const auto source : sources.find_intersecting(held.range.begin, held.range.end)) {
-      parts.push_back({source.get_range().intersect(held.range), held.is_owned,
-                       held.is_complete && source.value.node == 0, held.dropped_version});
-    }
-  }
-  return parts;
+bool is_better_source(const RangeSource& source, const RangeSource& other) {
+  return source.node != 0 && (other.node == 0 || source.version > other.version);
 }
 
 // Whether the plan needs the own copy of `node` for more than its rows: a team without a following
@@ -43,22 +34,43 @@ bool is_needed_by_team(const SalvageSources& sources, NodeId node, int64_t min_f
   return teammate_count < (copy.state == following ? min_following_count : 1);
 }
 
-// Whether `after` gives a source to a further range, and keeps the version of all others.
-bool extends_sources(const RangeMap<RangeSource>& before, const RangeMap<RangeSource>& after) {
-  bool has_further_range = false;
+// Whether `after` has a better source for some range, and a worse one for none.
+bool improves_sources(const RangeMap<RangeSource>& before, const RangeMap<RangeSource>& after) {
+  bool has_better_source = false;
   for (const auto old_source : before) {
     for (const auto source : after.find_intersecting(old_source.begin, old_source.end)) {
-      if (old_source.value.node == 0) {
-        has_further_range |= source.value.node != 0;
-      } else if (source.value.node == 0 || source.value.version != old_source.value.version) {
-        return false;
-      }
+      if (is_better_source(old_source.value, source.value)) return false;
+      has_better_source |= is_better_source(source.value, old_source.value);
     }
   }
-  return has_further_range;
+  return has_better_source;
 }
 
 }  // namespace
+
+bool may_need_former_copies(const SalvageSources& sources) {
+  const RangeMap<RangeSource> best_sources = sources.find_sources(true);
+  for (const auto source : best_sources) {
+    if (!sources.is_newest(source.value.version)) return true;
+  }
+  return !sources.are_logs_current();
+}
+
+std::vector<HeldRange> compare_former_ranges(const SalvageSources& sources,
+                                             const RangeMap<RangeSource>& best_sources,
+                                             const CopyDescription& former) {
+  const RowVersion copy_version = sources.get_row_version(former);
+  std::vector<HeldRange> parts;
+  for (const HeldRange& held : former.ranges) {
+    const RowVersion version = sources.get_range_version(held, copy_version);
+    for (const auto source : best_sources.find_intersecting(held.range.begin, held.range.end)) {
+      HeldRange& part = parts.emplace_back(held);
+      part.range = source.get_range().intersect(held.range);
+      part.is_complete &= source.value.node == 0 || version > source.value.version;
+    }
+  }
+  return parts;
+}
 
 void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey) {
   // It refers to `survey`. The loops below do not use its newest version, which becomes outdated.
@@ -81,8 +93,8 @@ void choose_former_copies(const Metadata& metadata, const ClusterState& state, C
     const RangeMap<RangeSource> best_sources = sources.find_sources(true);
     const FormerCopy& former = copy.former_copies[index];
     CopyDescription own_description = std::exchange(copy.description, former.description);
-    copy.description.ranges = exclude_ranges_with_source(former.description.ranges, best_sources);
-    if (extends_sources(best_sources, sources.find_sources(true))) {
+    copy.description.ranges = compare_former_ranges(sources, best_sources, former.description);
+    if (improves_sources(best_sources, sources.find_sources(true))) {
       CIRRUS_PROBE("a salvage chooses a quarantined copy of a former team");
       copy.former_copy_id = former.id;
     } else {

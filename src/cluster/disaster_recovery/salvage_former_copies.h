@@ -1,15 +1,24 @@
 #pragma once
 
-// A quarantined FormerCopy is the last resort of a salvage, for ranges that no other copy holds.
-// A node serves one copy, so a chosen one replaces its node's own copy in the survey.
+// A quarantined FormerCopy is a source of the ranges for which no other copy is as new. A node
+// serves one copy, so a chosen one replaces its node's own copy in the survey.
 
 #include "cluster/disaster_recovery/salvage_sources.h"
 
 namespace cirrus {
 
-// Chooses former copies, newest first. One is chosen only if it holds a range without a source, and
+// Whether a former copy may be newer than the best copy of some range.
+bool may_need_former_copies(const SalvageSources& sources);
+
+// Returns the ranges of `former`, divided at those of `best_sources`. A part counts as complete
+// only if it has no source, or an older one.
+std::vector<HeldRange> compare_former_ranges(const SalvageSources& sources,
+                                             const RangeMap<RangeSource>& best_sources,
+                                             const CopyDescription& former);
+
+// Chooses former copies, newest first. One is chosen only if it improves the source of a range, and
 // if other nodes supply all rows and tenants of its node's own copy at the same or a later version.
-// Its other ranges count as incomplete, so the version of no range with a source changes.
+// Its other ranges count as incomplete.
 void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey);
 
 }  // namespace cirrus

@@ -1,8 +1,10 @@
 #include "cluster/disaster_recovery/salvage_losses.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/checksum.h"
+#include "cluster/disaster_recovery/salvage_former_copies.h"
 
 namespace cirrus {
 namespace {
@@ -88,20 +90,21 @@ bool is_within_outcome_bucket(const KeyRange& range) {
   return is_outcome_bucket(tenant) && get_tenant_of_boundary(range.end) == tenant;
 }
 
-bool has_former_copy_of_emptied_range(const SurveyedCopy& copy, const TeamLoss& loss) {
-  RangeMap<bool> held_ranges(kAbsoluteKeyEnd);
-  for (const FormerCopy& former : copy.former_copies) {
-    for (const HeldRange& held : former.description.ranges) {
-      if (held.is_complete) held_ranges.assign(held.range, true);
-    }
-  }
-  for (const auto& [range, source] : loss.ranges) {
-    if (source.node != 0) continue;
-    for (const auto held : held_ranges.find_intersecting(range.begin, range.end)) {
-      if (held.value && !is_within_outcome_bucket(held.get_range().intersect(range))) return true;
-    }
-  }
-  return false;
+// Whether a former copy on the node of `copy` would reduce `loss`.
+bool has_better_former_copy(const SalvageSources& sources, const SurveyedCopy& copy,
+                            const TeamLoss& loss) {
+  if (copy.former_copies.empty()) return false;
+  // No copy is better for the ranges outside `loss`.
+  RangeMap<RangeSource> best_sources(kAbsoluteKeyEnd);
+  best_sources.assign({"", Bytes(kAbsoluteKeyEnd)},
+                      {{std::numeric_limits<Version>::max(), true}, copy.holder.node.id});
+  for (const auto& [range, source] : loss.ranges) best_sources.assign(range, source);
+  return std::ranges::any_of(copy.former_copies, [&](const FormerCopy& former) {
+    return std::ranges::any_of(compare_former_ranges(sources, best_sources, former.description),
+                               [](const HeldRange& part) {
+                                 return part.is_complete && !is_within_outcome_bucket(part.range);
+                               });
+  });
 }
 
 // Whether `source` is the copy from which a lossy recovery has created the team, and the team has
@@ -171,7 +174,7 @@ std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const Losses
       teams.insert(team);
     if (copy.former_copies.empty() && !copy.description.is_scan_pending) continue;
     for (const auto& [owner, loss] : losses) {
-      if (has_former_copy_of_emptied_range(copy, loss) || is_unscanned_member(sources, node, owner))
+      if (has_better_former_copy(sources, copy, loss) || is_unscanned_member(sources, node, owner))
         teams.insert(owner);
     }
   }
@@ -232,7 +235,7 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
           copy.description.state == CopyDescription::State::changing) {
         reports.back().waiting_copies.push_back(copy.holder.node.address);
       }
-      if (has_former_copy_of_emptied_range(copy, loss)) {
+      if (has_better_former_copy(sources, copy, loss)) {
         reports.back().unused_former_copies.push_back(copy.holder.node.address);
       }
       if (is_unscanned_member(sources, node, team)) {

@@ -33,6 +33,7 @@ LogServer::LogServer(RoleContext context, const LogOptions& options, LogId id,
   service_.add_handler(this, &LogServer::handle_confirm_open);
   service_.add_handler(this, &LogServer::handle_fence);
   service_.add_handler(this, &LogServer::handle_trim);
+  service_.add_handler(this, &LogServer::handle_list_streams);
   service_.add_handler(this, &LogServer::handle_read_tail);
   service_.add_handler(this, &LogServer::handle_subscribe);
   service_.add_handler(&subscriptions_, &Subscriptions::record_demand);
@@ -124,6 +125,10 @@ Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest request) {
 }
 
 void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message.version); }
+
+Result<LoggedStreams> LogServer::handle_list_streams(const ListStreamsRequest& /*request*/) {
+  return LoggedStreams{store_->list_streams()};
+}
 
 Task<Result<EntryPage>> LogServer::handle_read_tail(ReadTailRequest request) {
   if (request.query.end_version > store_->get_durable_version()) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cluster/role.h"
+#include "protocol/moved_row_messages.h"
 #include "roles/log/reorder_buffer.h"
 #include "roles/log/subscriptions.h"
 #include "rpc/service.h"
@@ -45,6 +46,7 @@ class LogServer final : public Role {
   Result<ConfirmOpenReply> handle_confirm_open(const ConfirmOpenRequest& request);
   Task<Result<FenceReply>> handle_fence(FenceRequest request);
   void handle_trim(const TrimMessage& message);
+  Result<LoggedStreams> handle_list_streams(const ListStreamsRequest& request);
   Task<Result<EntryPage>> handle_read_tail(ReadTailRequest request);
   Task<> handle_subscribe(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer);
 

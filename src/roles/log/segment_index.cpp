@@ -27,9 +27,16 @@ void SegmentIndex::add_frame(uint64_t segment_number, const FrameInfo& frame) {
   extent.last_version = directory.last_version;
   for (const ChunkInfo& chunk : directory.chunks) {
     extent.stream_mask.set(chunk.stream % Extent::kStreamMaskBits);
+    streams_.insert(chunk.stream);
   }
   known_committed_version_ = std::max(known_committed_version_, directory.known_committed_version);
   byte_count_ += frame.end_offset - frame.offset;
+}
+
+std::vector<StreamId> SegmentIndex::list_streams() const {
+  std::vector<StreamId> streams(streams_.begin(), streams_.end());
+  std::ranges::sort(streams);
+  return streams;
 }
 
 ReadPlan SegmentIndex::plan_read(const EntryQuery& query, size_t max_scan_bytes) const {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/hash_map.h"
 #include "roles/log/frame.h"
 
 namespace cirrus::log_role {
@@ -42,6 +43,8 @@ class SegmentIndex {
   }
   Version get_known_committed_version() const { return known_committed_version_; }
   uint64_t get_byte_count() const { return byte_count_; }
+  // Returns the sorted streams of all added frames, including trimmed ones.
+  std::vector<StreamId> list_streams() const;
 
   // Requires: the frame is the first one, or follows get_last_version().
   void add_frame(uint64_t segment_number, const FrameInfo& frame);
@@ -57,6 +60,7 @@ class SegmentIndex {
  private:
   size_t extent_bytes_;
   std::deque<Extent> extents_;
+  HashSet<StreamId> streams_;
   Version trimmed_version_;
   Version known_committed_version_ = 0;
   uint64_t byte_count_ = 0;

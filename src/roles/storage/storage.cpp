@@ -36,6 +36,7 @@ class StorageNode final : public StorageRole {
       co_await host_.finish_opening(stored);
     }
     tasks_.spawn(follow_memberships());
+    tasks_.spawn(continue_former_copies(host_));
     tasks_.spawn(builder_.delete_aborted_transfers());
     tasks_.spawn(repairer_.monitor_conversion_space());
     co_return Status();

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "runtime/disk_space.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
@@ -271,12 +273,18 @@ class UnconfirmedLogOnFullDisk : public RetiredLogOnFullDisk {
       get_world().run_for(3s);
       ASSERT_TRUE(has_retired_log());
       // Each new attempt passes the earlier phases in about 2 ms.
-      if (get_recovery_phase() != RecoveryPhase::recruit) get_world().run_for(10ms);
-      ASSERT_EQ(get_recovery_phase(), RecoveryPhase::recruit);
-      ASSERT_TRUE(has_problem(
-          fmt::format("disk space for the log on {}; free space there, or add a log node",
-                      full_node->get_address().to_string())));
-      ASSERT_TRUE(has_problem("keeps a retired log that team"));
+      ClusterStatus status = fetch_status();
+      if (status.controller.value().recovery.phase != RecoveryPhase::recruit) {
+        get_world().run_for(10ms);
+        status = fetch_status();
+      }
+      ASSERT_EQ(status.controller.value().recovery.phase, RecoveryPhase::recruit);
+      const std::string problems = fmt::format("{}", fmt::join(status.problems, "\n"));
+      ASSERT_NE(problems.find(
+                    fmt::format("disk space for the log on {}; free space there, or add a log node",
+                                full_node->get_address().to_string())),
+                std::string::npos);
+      ASSERT_NE(problems.find("keeps a retired log that team"), std::string::npos);
     }
   }
 

@@ -4,9 +4,11 @@
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/distributor/distributor.h"
+#include "roles/log/log_options.h"
 #include "runtime/combinators.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
+#include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -243,6 +245,101 @@ TEST_F(StaggeredRestoreOfTwoTeams, OldCopyOfAMovedRangeReadsTheRetiredGeneration
   EXPECT_EQ(read_value("key"), kValue);
   EXPECT_EQ(read_value("logged key"), "value");
 }
+
+// The last generation lacks a log, so every copy is still open when the plan is made. The parameter
+// is the log group count.
+class StaggeredRestoreOfMoves : public StaggeredRestoreOfTwoTeams,
+                                public testing::WithParamInterface<uint32_t> {
+ protected:
+  ClusterOptions make_options() const override {
+    ClusterOptions options = StaggeredRestoreOfTwoTeams::make_options();
+    options.configuration.log_group_count = GetParam();
+    // Each log has one segment, so the last generation is never trimmed.
+    options.roles.log->initial_segment_bytes = options.roles.log->segment_bytes;
+    return options;
+  }
+
+  void SetUp() override {
+    StaggeredRestoreOfTwoTeams::SetUp();
+    ASSERT_TRUE(cluster->run(cluster->get_database().create_tenant("other")).is_ok());
+    get_world().run_for(60s);
+    const Metadata metadata = get_metadata();
+    ASSERT_EQ(metadata.get_teams().size(), 2U);
+    for (const auto& [id, team] : metadata.get_teams())
+      (id == get_owner("default") ? source : destination) = team;
+    if (get_owner("other") != source.id) move_tenant("other", source.id, 60s);
+  }
+
+  Metadata get_metadata() { return *cluster->inspect_with_metadata().metadata; }
+
+  KeyRange get_range(const Bytes& tenant) {
+    return get_tenant_range(get_metadata().find_tenant_by_name(tenant)->id);
+  }
+
+  TeamId get_owner(const Bytes& tenant) {
+    return get_metadata().get_shards().find(get_range(tenant).begin).value.owner;
+  }
+
+  Process& get_process(const TeamMember& member) {
+    return cluster->get_process(member.node.address);
+  }
+
+  void move_tenant(const Bytes& tenant, TeamId team, Duration later_duration) {
+    const ProposeDeltaRequest move{{get_metadata().get_version(),
+                                    {AssignShard{get_range(tenant), {get_owner(tenant), team}}}}};
+    auto call = cluster->get_transport().call(
+        cluster->inspect().view->transaction_roles.sequencer.get_endpoint(), move);
+    ASSERT_TRUE(cluster->run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok());
+    get_world().run_for(later_duration);
+    ASSERT_EQ(get_owner(tenant), team);
+  }
+
+  // Only the first member of `source` has the default tenant, and only `logs[1]` continues it.
+  void move_default_tenant_after_a_gap() {
+    take_snapshot(get_process(source.members[0]));
+    ASSERT_TRUE(cluster->set_value("logged key", "value").is_ok());
+    get_world().run_for(500ms);
+    take_snapshot(*logs[1]);
+    retire_generation();
+    retire_generation();
+    for (const TeamMember& member : destination.members) take_snapshot(get_process(member));
+    move_tenant("default", destination.id, 60s);
+  }
+
+  void recover_from_snapshots() {
+    restore_snapshots();
+    ASSERT_FALSE(cluster->inspect().view.has_value());
+    recover_with_forecast();
+    accept_reported_losses(*cluster);
+    get_world().run_for(60s);
+  }
+
+  Team source;
+  Team destination;
+};
+
+TEST_P(StaggeredRestoreOfMoves, OpenCopyWithTheOnlyRowsOfARangeReadsTheRetiredGeneration) {
+  ASSERT_NO_FATAL_FAILURE(move_default_tenant_after_a_gap());
+  ASSERT_NO_FATAL_FAILURE(recover_from_snapshots());
+  EXPECT_EQ(read_value("logged key"), "value");
+}
+
+TEST_P(StaggeredRestoreOfMoves, RowsOnBothSidesOfAGapAreContinued) {
+  ASSERT_NO_FATAL_FAILURE(move_default_tenant_after_a_gap());
+  take_snapshot(get_process(source.members[1]));
+  ASSERT_NO_FATAL_FAILURE(move_tenant("other", destination.id, 15s));
+  ASSERT_TRUE(
+      cluster->run(write_key(cluster->get_database(), "other", "moved key", "value")).is_ok());
+  ASSERT_NO_FATAL_FAILURE(recover_from_snapshots());
+
+  EXPECT_EQ(read_value("logged key"), "value");
+  const Result<std::optional<Bytes>> value =
+      cluster->run(read_key(cluster->get_database(), "other", "moved key"));
+  ASSERT_TRUE(value.is_ok());
+  EXPECT_EQ(*value, "value");
+}
+
+INSTANTIATE_TEST_SUITE_P(LogGroupCounts, StaggeredRestoreOfMoves, testing::Values(1U, 2U));
 
 // A replaced machine has an outdated copy and a retired log without any restore. The parameter says
 // whether an operator has drained it.

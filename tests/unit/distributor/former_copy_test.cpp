@@ -14,12 +14,16 @@ class QuarantinedLastCopy : public ForcedRecovery {
  protected:
   void SetUp() override {
     start_cluster(6);
+    ASSERT_NO_FATAL_FAILURE(transfer_holder());
+    crash_other_nodes();
+  }
+
+  void transfer_holder() {
     const Metadata metadata = get_metadata();
     former_team = get_owner("default");
     Team source = *metadata.find_team(former_team);
     Team destination =
         *metadata.find_team(former_team == kFirstTeamId ? kFirstTeamId + 1 : kFirstTeamId);
-    const ProcessList nodes = cluster->find_roles(RoleKind::storage);
     holder = &cluster->get_process(source.members.back().node.address);
     cluster->get_process(destination.members.back().node.address).crash();
     destination.members.pop_back();
@@ -38,7 +42,10 @@ class QuarantinedLastCopy : public ForcedRecovery {
         ProposeDeltaRequest{{metadata.get_version(), {PutTeam{source}, PutTeam{destination}}}});
     ASSERT_TRUE(cluster->run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok());
     ASSERT_TRUE(cluster->get_world().run_until([&] { return has_copy_arrived; }, 30s));
-    for (Process* node : nodes) {
+  }
+
+  void crash_other_nodes() {
+    for (Process* node : cluster->find_roles(RoleKind::storage)) {
       if (node != holder && node->is_running()) node->crash();
     }
     run_for(10s);
@@ -57,16 +64,10 @@ class QuarantinedLastCopy : public ForcedRecovery {
   }
 
   void expect_salvage_from_holder() {
+    EXPECT_TRUE(fetch_reported_losses(*cluster).empty());
     ASSERT_EQ(describe(run_recover()), "ok");
-    const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
-    ASSERT_EQ(losses.size(), 1);
-    EXPECT_EQ(losses[0].team, former_team);
-    ASSERT_EQ(losses[0].parts.size(), 1);
-    EXPECT_EQ(losses[0].parts[0].best_copy, holder->get_address());
-    EXPECT_GT(losses[0].parts[0].missing_version_count, 0);
-    EXPECT_TRUE(losses[0].unused_former_copies.empty());
-    EXPECT_EQ(read_values(), make_values("old", losses, "unavailable"));
-    accept_losses();
+    EXPECT_TRUE(fetch_reported_losses(*cluster).empty());
+    EXPECT_TRUE(get_metadata().is_abandoned(former_team));
     expect_all_rows_and_repair();
   }
 
@@ -76,7 +77,7 @@ class QuarantinedLastCopy : public ForcedRecovery {
   bool has_copy_arrived = false;
 };
 
-TEST_F(QuarantinedLastCopy, SeedsATeamOnceItsAgeIsAccepted) {
+TEST_F(QuarantinedLastCopy, SeedsATeamWithoutALoss) {
   restart_teammates();
   expect_salvage_from_holder();
 }
@@ -131,23 +132,120 @@ TEST_F(QuarantinedLastCopy, PlanWithoutLogsUsesIt) {
   expect_all_rows_and_repair();
 }
 
+Task<Status> append_step(Transaction& transaction, size_t step) {
+  transaction.apply_atomic(MutationType::append_if_fits, "steps", fmt::format("{},", step));
+  transaction.set("padding", Bytes(90'000, static_cast<char>(step)));
+  co_return Status();
+}
+
+// Only the logs have the last commits of the former team, in several batches. The parameter says
+// whether power losses interrupt their replay.
+class OutdatedLastCopy : public QuarantinedLastCopy, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(QuarantinedLastCopy::SetUp());
+    write_values("new");
+    for (size_t step = 0; step < 30; ++step) {
+      const auto body = [step](Transaction& transaction) { return append_step(transaction, step); };
+      Transaction transaction(get_database());
+      ASSERT_EQ(describe(cluster->run(run_transaction(transaction, body))), "ok");
+      steps += fmt::format("{},", step);
+    }
+    restart_teammates();
+  }
+
+  // Returns whether `holder` has started a continuation within 30 s.
+  bool wait_for_continuation() {
+    const size_t count = continuation_count;
+    return cluster->get_world().run_until([&] { return continuation_count > count; }, 30s);
+  }
+
+  // Interrupts each attempt later than the previous one, until the continuation has completed.
+  void interrupt_continuations() {
+    ASSERT_TRUE(wait_for_continuation());
+    Duration delay = 2ms;
+    do {
+      ASSERT_LT(delay, 10s);
+      run_for(delay);
+      delay += delay / 2;
+      holder->lose_power();
+      holder->restart();
+    } while (wait_for_continuation());
+  }
+
+  Bytes steps;
+  size_t continuation_count = 0;
+};
+
+TEST_P(OutdatedLastCopy, ReadsEachLaterCommitFromTheLogsOnce) {
+  cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
+    if (event.name == "storage_continuation_started") ++continuation_count;
+  });
+  EXPECT_TRUE(fetch_reported_losses(*cluster).empty());
+  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, true))), "ok");
+  if (GetParam()) ASSERT_NO_FATAL_FAILURE(interrupt_continuations());
+  run_for(90s);
+  cluster->reopen_database();
+  ASSERT_EQ(read_values(), make_values("new"));
+  EXPECT_EQ(*cluster->get_value("steps"), steps);
+  for (int count = 0; count < 3; ++count) cluster->add_machine({kStorageOnly});
+  expect_full_service();
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutPowerLosses, OutdatedLastCopy, testing::Bool());
+
+// A member of the former team returns on a disk from before the last commits, and all logs are
+// lost.
+class NewestCopyInQuarantine : public QuarantinedLastCopy {
+ protected:
+  void SetUp() override {
+    start_cluster(6);
+    Process* member = list_members().front();
+    take_snapshots({member});
+    write_values("new");
+    run_for(kPersistenceDelay);
+    ASSERT_NO_FATAL_FAILURE(transfer_holder());
+    ASSERT_NO_FATAL_FAILURE(crash_other_nodes());
+    restart_teammates();
+    replace_disks(cluster->find_roles(RoleKind::log));
+    replace_disks({member});
+    run_for(20s);
+  }
+};
+
+TEST_F(NewestCopyInQuarantine, PrecedesAnOlderOpenCopy) {
+  const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, true));
+  ASSERT_EQ(describe(plan.to_status()), "ok");
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, *plan, plan->losses, true))), "ok");
+  run_for(90s);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values(), make_values("new"));
+}
+
 // The description of the former copy is intact, so a salvage chooses it.
 class UnreadableLastCopy : public QuarantinedLastCopy {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(QuarantinedLastCopy::SetUp());
     restart_teammates();
+  }
+
+  void remove_engine_files() {
     DiskImage& image = holder->get_device().image;
     for (const std::string& path : image.list_files()) {
       if (path.starts_with(kQuarantinePrefix) && !path.ends_with("former-copy")) image.remove(path);
     }
   }
 
+  void observe_salvage(bool should_remove_files) {
+    cluster->get_world().get_trace().add_observer([=, this](const TraceEvent& event) {
+      if (event.name != "salvage_planned" || std::exchange(is_salvage_planned, true)) return;
+      if (should_remove_files) remove_engine_files();
+    });
+  }
+
   // The first write reaches a commit proxy before the controller has reviewed the seeded team.
-  void accept_losses_and_expect_suspension() {
-    cluster->get_world().get_trace().add_observer(
-        [this](const TraceEvent& event) { is_salvage_planned |= event.name == "salvage_planned"; });
-    accept_reported_losses(*cluster);
+  void expect_suspension() {
     ASSERT_TRUE(cluster->get_world().run_until([&] { return is_salvage_planned; }, 60s));
     cluster->reopen_database();
     for (const Bytes& name : names) {
@@ -169,16 +267,31 @@ class UnreadableLastCopy : public QuarantinedLastCopy {
   bool is_salvage_planned = false;
 };
 
-TEST_F(UnreadableLastCopy, KeepsItsSeededTeamSuspended) {
+TEST_F(UnreadableLastCopy, VoidsThePlanThatWouldContinueIt) {
+  remove_engine_files();
   ASSERT_EQ(describe(run_recover()), "ok");
-  accept_losses_and_expect_suspension();
+  const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
+  ASSERT_EQ(losses.size(), 1);
+  EXPECT_EQ(losses[0].parts.at(0).best_copy, std::nullopt);
+  EXPECT_EQ(read_values(), make_values("old", losses, "unavailable"));
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old", losses, "absent"));
+}
+
+TEST_F(UnreadableLastCopy, KeepsItsSeededTeamSuspended) {
+  observe_salvage(/*should_remove_files=*/true);
+  ASSERT_EQ(describe(cluster->run(force_recovery(*cluster, true))), "ok");
+  expect_suspension();
   expect_service_after_second_salvage();
 }
 
 TEST_F(UnreadableLastCopy, KeepsItsSeededTeamSuspendedAfterALossOfLogs) {
+  remove_engine_files();
   replace_disks(cluster->find_roles(RoleKind::log));
   ASSERT_EQ(describe(run_recover(true)), "ok");
-  accept_losses_and_expect_suspension();
+  observe_salvage(/*should_remove_files=*/false);
+  accept_reported_losses(*cluster);
+  expect_suspension();
   expect_service_after_second_salvage();
 }
 

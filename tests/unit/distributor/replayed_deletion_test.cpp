@@ -1,8 +1,10 @@
 #include "base/probe.h"
 #include "client/transaction.h"
+#include "cluster/streams/stream_cursor.h"
 #include "protocol/controller_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/distributor/distributor.h"
+#include "roles/log/log_options.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/expected_loss.h"
 
@@ -21,15 +23,17 @@ Task<Status> append_and_replace(Transaction& transaction, Bytes key) {
 class ReplayedDeletion : public testing::Test {
  protected:
   // The logs are retained by one further team for each log group.
-  explicit ReplayedDeletion(size_t lost_team_count = 2, uint32_t log_group_count = 1)
+  explicit ReplayedDeletion(size_t lost_team_count = 2, uint32_t log_group_count = 1,
+                            const LogOptions& log_options = {})
       : lost_team_count(lost_team_count),
         log_group_count(log_group_count),
-        cluster(1, make_options()) {}
+        cluster(1, make_options(log_options)) {}
 
-  ClusterOptions make_options() const {
+  ClusterOptions make_options(const LogOptions& log_options) const {
     ClusterOptions options = make_cluster_options(3 * (lost_team_count + log_group_count));
     options.machines.insert(options.machines.end(), 3 * (log_group_count - 1), {kLogOnly});
     options.configuration.log_group_count = log_group_count;
+    *options.roles.log = log_options;
     options.roles.distributor->failure_timeout = 1h;
     options.roles.distributor->max_moves_per_team = 0;
     options.roles.distributor->salvage_timeout = 5s;
@@ -163,6 +167,76 @@ TEST_F(ReplayedDeletion, OfAMembershipKeepsTheLastCopy) {
   EXPECT_TRUE(fetch_reported_losses(cluster).empty());
   ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
   for (const char* key : {"key", "later key"}) EXPECT_EQ(*cluster.get_value(key), "value");
+}
+
+// The streams of `teams` are in the log group without the metadata, and only that group is
+// retained.
+class RemovedTeam : public ReplayedDeletion {
+ protected:
+  RemovedTeam()
+      : ReplayedDeletion(
+            4, 2, {.initial_segment_bytes = 64 * kKibibyte, .segment_bytes = 64 * kKibibyte}) {}
+
+  void SetUp() override {
+    ASSERT_EQ(describe(cluster.set_value("key", "value")), "ok");
+    cluster.get_world().run_for(10s);
+    const Metadata metadata = get_metadata();
+    range = get_tenant_range(metadata.find_tenant_by_name("default")->id);
+    for (const auto& [id, team] : metadata.get_teams()) {
+      if (get_log_group_index(id, 2) != get_log_group_index(kMetadataDeltaStream, 2))
+        teams.push_back(team);
+    }
+    ASSERT_EQ(teams.size(), 3);
+    if (get_owner() != teams[0].id) move_range(teams[0].id);
+    get_first_member(2).crash();
+    cluster.get_world().run_for(40s);
+    lost_team_count = 1;
+    old_disks.push_back(get_first_member(0).snapshot_disk());
+  }
+
+  void propose_changes(std::vector<MetadataChange> changes) {
+    send_request(cluster.inspect().view->transaction_roles.sequencer.get_endpoint(),
+                 ProposeDeltaRequest{{get_metadata().get_version(), std::move(changes)}});
+  }
+
+  void remove_team(const Team& team) {
+    const Metadata metadata = get_metadata();
+    std::vector<MetadataChange> moves;
+    for (const auto shard : metadata.get_shards()) {
+      if (shard.value.owner == team.id)
+        moves.emplace_back(AssignShard{shard.get_range(), {team.id, kFirstTeamId}});
+    }
+    if (!moves.empty()) propose_changes(std::move(moves));
+    for (const TeamMember& member : team.members) cluster.get_process(member.node.address).crash();
+    propose_changes({RemoveTeam{team.id}});
+    ASSERT_EQ(get_metadata().find_team(team.id), nullptr);
+  }
+
+  // A new generation writes a snapshot of the metadata, which permits the trim.
+  void trim_metadata_after(Version version) {
+    cluster.find_role(RoleKind::sequencer).restart();
+    cluster.get_world().run_for(40s);
+    ViewHolder views;
+    views.update(*cluster.inspect().view);
+    const Status status = cluster.run(read_first_delta(views, version));
+    ASSERT_EQ(describe(status), "stream_trimmed");
+  }
+
+  Task<Status> read_first_delta(ViewHolder& views, Version version) {
+    StreamCursor cursor(cluster.get_transport(), views, kMetadataDeltaStream, version, {});
+    const Result<CursorBatch> batch = co_await cursor.read_next();
+    co_return batch.to_status();
+  }
+};
+
+TEST_F(RemovedTeam, ContinuesRowsAlthoughNoLogHasItsRemoval) {
+  ASSERT_NO_FATAL_FAILURE(move_range(teams[1].id));
+  ASSERT_NO_FATAL_FAILURE(move_range(teams[0].id));
+  const Version version =
+      cluster.inspect().reports.at(teams[0].members[0].node.id).storage->durable_version;
+  ASSERT_NO_FATAL_FAILURE(remove_team(teams[1]));
+  ASSERT_NO_FATAL_FAILURE(trim_metadata_after(version));
+  expect_recovery_from_old_disks();
 }
 
 // Each step has an operation whose repetition or omission changes the final rows.

@@ -676,11 +676,22 @@ TEST_F(FormerCopyChoice, KeepsTheOnlyCopyThatFollowsATeam) {
   EXPECT_TRUE(choose_nodes().empty());
 }
 
-TEST_F(FormerCopyChoice, SuppliesOnlyRangesThatNoOtherCopyHolds) {
+TEST_F(FormerCopyChoice, DefersATeamWhoseBestCopyIsOlder) {
+  add_copy(7, stranded, 4, 150, high_keys);
   add_former_copy(7, 60, low_keys);
   add_copy(1, stranded, 3, 40, low_keys);
   EXPECT_TRUE(choose_nodes().empty());
-  add_copy(1, stranded, 3, 40, {"", "g1"});
+  EXPECT_TRUE(is_deferred_despite_acceptance(3));
+  add_copy(1, stranded, 3, 60, low_keys);
+  EXPECT_FALSE(is_deferred_despite_acceptance(3));
+}
+
+TEST_F(FormerCopyChoice, SuppliesOnlyRangesForWhichNoOtherCopyIsAsNew) {
+  add_former_copy(7, 60, low_keys);
+  add_copy(1, stranded, 3, 60, low_keys);
+  EXPECT_TRUE(choose_nodes().empty());
+  add_copy(1, stranded, 3, 60, {"", "g1"});
+  add_copy(2, stranded, 3, 40, low_keys);
   EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(get_first_holder("a"), 1);

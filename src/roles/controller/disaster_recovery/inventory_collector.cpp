@@ -9,6 +9,7 @@
 #include "protocol/metadata_snapshot.h"
 #include "protocol/mutation.h"
 #include "roles/controller/disaster_recovery/lost_logs.h"
+#include "roles/controller/disaster_recovery/running_nodes.h"
 #include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
 
@@ -17,21 +18,6 @@ namespace {
 
 constexpr Duration kLogProbeTimeout = 2s;
 constexpr Duration kDurabilityPollInterval = 50ms;
-
-bool is_running(const NodeRegistry& registry, NodeId node) {
-  const NodeRecord* record = registry.find_node(node);
-  return record != nullptr && (registry.is_alive(*record) || registry.is_relayed(*record));
-}
-
-// Returns the running ones, without descriptions.
-CopySurvey list_storage_nodes(const NodeRegistry& registry) {
-  CopySurvey copies;
-  for (const auto& [id, record] : registry.get_records()) {
-    if (record.report.storage.has_value() && is_running(registry, id))
-      copies[id] = {{.node = record.report.node}};
-  }
-  return copies;
-}
 
 // Returns the last version that is committed, or that lost or old logs may have acknowledged.
 // Storage nodes trail the logs, so what they have seen is no bound for an omitted group.
@@ -113,6 +99,8 @@ class InventoryCollector {
       probes.spawn(race(read_first_ranges(views, copy.description), run_timer(kLogProbeTimeout)));
     }
     co_await probes.join();
+    if (may_need_former_copies(inventory_))
+      co_await fetch_former_copies(context_.transport, inventory_.copies);
     inventory_.stream_scans =
         co_await scan_streams(context_.transport, views, plan_stream_scans(inventory_));
     std::vector<Address> nodes;

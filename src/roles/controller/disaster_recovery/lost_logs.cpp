@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <deque>
-#include <set>
 
 #include "cluster/call_set.h"
 #include "cluster/disaster_recovery/retired_generations.h"
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
 #include "protocol/salvage_messages.h"
+#include "roles/controller/disaster_recovery/needed_versions.h"
 #include "roles/controller/recovery/log_fence.h"
 #include "runtime/combinators.h"
 
@@ -54,39 +54,9 @@ void extend_readable_versions(const RecoveryPoint& point, Version fork_version,
   }
 }
 
-// Returns the oldest position of the teams that have no complete, registered copy at
-// `begin_version`, and at most `begin_version`. If there is such a team, the stranded copies of all
-// others count too, because they may have the only rows of a range that has moved to it.
-Version find_oldest_needed_version(const NodeRegistry& registry, Version begin_version) {
-  std::set<TeamId> current_teams = {kNoTeam};
-  for (const auto& [id, record] : registry.get_records()) {
-    const std::optional<StorageProgress>& copy = record.report.storage;
-    if (copy && copy->has_complete_copy && copy->durable_version >= begin_version) {
-      current_teams.insert(copy->team);
-    }
-  }
-  const bool has_outdated_team =
-      std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
-        const std::optional<StorageProgress>& copy = entry.second.report.storage;
-        return copy && !current_teams.contains(copy->team);
-      });
-  Version version = begin_version;
-  for (const auto& [id, record] : registry.get_records()) {
-    const std::optional<StorageProgress>& copy = record.report.storage;
-    // A former member reports no position.
-    if (copy && copy->team == kNoTeam && copy->is_stranded) return 0;
-    if (!copy || (current_teams.contains(copy->team) && !(has_outdated_team && copy->is_stranded)))
-      continue;
-    version = std::min(version, copy->retained_version);
-  }
-  return version;
-}
-
-// Returns, newest first, the retired generations of the history of `state` that have versions after
-// `position`.
+// Returns, newest first, the retired generations of the history of `state`.
 Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext& context,
-                                                        const ClusterState& state,
-                                                        Version position) {
+                                                        const ClusterState& state) {
   CallSet<NodeId, KnownGenerations> calls(context.runtime, kStoredStateTimeout);
   for (const auto& [id, record] : context.registry.get_records()) {
     if (!context.registry.is_alive(record) && !context.registry.is_relayed(record)) continue;
@@ -96,8 +66,7 @@ Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext&
   std::map<GenerationId, Generation, std::greater<>> generations;
   const auto add_generation = [&](const Generation& generation) {
     if (generation.id < state.generations.front().id &&
-        can_reinstate_generation(state.history, generation) &&
-        find_fork_version(state.history, generation) > position) {
+        can_reinstate_generation(state.history, generation)) {
       generations.emplace(generation.id, generation);
     }
   };
@@ -149,10 +118,14 @@ void record_forced_versions(const RecoveryPoint& point, Generation& generation) 
 
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
   std::vector<Generation>& generations = state.generations;
-  const Version position =
-      find_oldest_needed_version(context.registry, generations.front().begin_version);
+  if (!may_need_retired_logs(context.registry, state)) co_return Status();
+  std::vector<Generation> retired = co_await fetch_retired_generations(context, state);
+  if (retired.empty()) co_return Status();
+  const Version position = co_await find_oldest_needed_version(context, state);
   if (position == generations.front().begin_version) co_return Status();
-  std::vector<Generation> retired = co_await fetch_retired_generations(context, state, position);
+  std::erase_if(retired, [&](const Generation& generation) {
+    return find_fork_version(state.history, generation) <= position;
+  });
   std::deque<LogFence> fences;
   for (const Generation& generation : retired) fences.emplace_back(context, generation);
   for (const LogFence& fence : fences) co_await fence.wait_for_replies();

@@ -22,7 +22,7 @@ void use_tail_of_predecessor(const RecoveryPoint& point, Version tail_version,
 void record_forced_versions(const RecoveryPoint& point, Generation& generation);
 
 // A retirement rests on reports from storage, which a restore from snapshots may have undone. If
-// all registered copies of a team precede the generations of `state`, prepends the retired ones
+// all copies of a team or a range precede the generations of `state`, prepends the retired ones
 // that a node's stored state describes and whose logs still exist, as far as those logs are
 // readable.
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state);

@@ -73,7 +73,10 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
   }
   const Metadata& metadata = context_.metadata.get_metadata();
   if (!metadata.is_salvage_pending(get_state().history)) co_return Status();
-  StreamScanPlan plan = plan_stream_scans(SalvageSources(metadata, get_state(), survey_));
+  if (may_need_former_copies(SalvageSources(metadata, get_state(), survey_)))
+    co_await fetch_former_copies(context_.transport, survey_);
+  StreamScanPlan plan =
+      plan_stream_scans(SalvageSources(context_.metadata.get_metadata(), get_state(), survey_));
   stream_scans_ = co_await scan_streams(context_.transport, context_.views, std::move(plan));
   co_return co_await fetch_known_tenants(context_.transport, running_nodes,
                                          make_tenant_request(context_.metadata.get_metadata()),
@@ -121,11 +124,14 @@ std::string Salvager::request_continuations(const RowContinuations& continuation
   std::string addresses;
   for (const auto& [node, message] : continuations) {
     const SurveyedCopy& copy = survey_.at(node);
-    if (deferred_nodes.contains(node) || copy.former_copy_id.has_value() ||
-        copy.description.state != CopyDescription::State::stranded) {
+    if (deferred_nodes.contains(node) || copy.description.state != CopyDescription::State::stranded)
       continue;
+    const rpc::Endpoint endpoint = copy.holder.node.get_storage_endpoint();
+    if (copy.former_copy_id.has_value()) {
+      context_.transport.send(endpoint, ContinueFormerCopyMessage{*copy.former_copy_id, message});
+    } else {
+      context_.transport.send(endpoint, message);
     }
-    context_.transport.send(copy.holder.node.get_storage_endpoint(), message);
     addresses += (addresses.empty() ? "" : ", ") + copy.holder.node.address.to_string();
   }
   return addresses;
@@ -144,8 +150,7 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   if (!metadata.is_salvage_pending(state.history)) return {};
   Runtime& runtime = context_.runtime;
   const RowContinuations continuations =
-      predict_continued_rows(metadata, state, stream_scans_, survey_);
-  choose_former_copies(metadata, state, survey_);
+      predict_best_sources(metadata, state, stream_scans_, survey_);
   const SalvageSources sources(metadata, state, survey_);
   const LossesByTeam losses = find_losses(sources);
   // A register of disk format 2 has no plan, and so accepts no loss.
@@ -186,7 +191,8 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
     // A continuation may outlast both timeouts, and its node may restart at any time.
     deadline_ = close_deadline_ = runtime.get_time() + timeout_;
     return report_wait(
-        fmt::format("the copies on {} to read the later commits of moved rows", continuing_nodes));
+        fmt::format("the copies on {} to read the later commits of moved or quarantined rows",
+                    continuing_nodes));
   }
 
   Changes tenant_changes = plan_tenant_step(metadata, select_tenants(sources, deferred_teams),

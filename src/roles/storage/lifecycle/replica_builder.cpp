@@ -67,6 +67,7 @@ Task<> ReplicaBuilder::bootstrap_from_stored_copy(Team team, VersionMarker marke
 Task<> ReplicaBuilder::bootstrap_from_former_copy(Team team, VersionMarker marker) {
   if (lifecycle_.is_stale()) co_await store_.record_former_copy(lifecycle_.get_stale_copy());
   const uint64_t id = team.seed_copy_id.value_or(0);
+  const Mutex::Guard guard = co_await host_.get_former_copies().lock_engines();
   const Result<StoredReplica> stored = co_await store_.convert_former_copy(
       id, team.seed_version.value_or(0), lifecycle_.get_membership(), marker);
   if (stored.is_ok()) co_return host_.open_replica(*stored);

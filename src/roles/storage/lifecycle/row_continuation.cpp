@@ -1,8 +1,10 @@
 #include "roles/storage/lifecycle/row_continuation.h"
 
+#include <functional>
 #include <map>
 
 #include "base/probe.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/atomic_operation_list.h"
 #include "runtime/combinators.h"
@@ -66,14 +68,27 @@ class RangeChanges {
 
 class RowContinuation {
  public:
-  RowContinuation(ReplicaHost& host, StoredReplica copy)
-      : host_(host),
-        context_(host.get_context()),
-        engine_(std::move(copy.engine)),
-        shards_(copy.shards) {
-    host_.get_lifecycle().record_stale_ranges(shards_.list_held_ranges());
+  // Makes later descriptions of the copy report the given ranges, which its engine has.
+  using RangeRecorder = std::function<Task<Status>(std::vector<HeldRange>)>;
+
+  RowContinuation(const RoleContext& context, const StoredReplica& copy,
+                  RangeRecorder record_ranges)
+      : context_(context),
+        engine_(copy.engine),
+        shards_(copy.shards),
+        record_ranges_(std::move(record_ranges)) {}
+
+  Task<Status> apply_segments(std::vector<StreamSegment> segments) {
+    // An interrupted continuation may have written a batch without recording it.
+    Status status = co_await record_ranges_(shards_.list_held_ranges());
+    for (const StreamSegment& segment : segments) {
+      if (!status.is_ok()) break;
+      status = co_await apply_segment(segment);
+    }
+    co_return status;
   }
 
+ private:
   Task<Status> apply_segment(StreamSegment segment) {
     for (const ShardRecord& part : shards_.list_intersecting(segment.range)) {
       const bool is_complete = part.state.copy == CopyState::complete;
@@ -89,10 +104,10 @@ class RowContinuation {
     co_return Status();
   }
 
- private:
   Task<Status> replay_stream(ShardRecord part, StreamId stream, Version version,
                              Version end_version) {
     if (part.state.copy == CopyState::complete) part.state.copy = CopyState::incomplete;
+    part.state.continued_stream = stream;
     StreamCursor cursor(context_.transport, context_.views, stream, version,
                         {.is_committed_only = true, .local_node = context_.node.id});
     while (version < end_version) {
@@ -129,15 +144,20 @@ class RowContinuation {
           return write_batch(*engine, *batch);
         });
     const Status status = co_await job;
-    if (status.is_ok()) host_.get_lifecycle().record_stale_ranges(shards_.list_held_ranges());
-    co_return status;
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    co_return co_await record_ranges_(shards_.list_held_ranges());
   }
 
-  ReplicaHost& host_;
   const RoleContext& context_;
   std::shared_ptr<Engine> engine_;
   ShardMap shards_;
+  RangeRecorder record_ranges_;
 };
+
+Task<Status> record_stale_ranges(ReplicaLifecycle& lifecycle, std::vector<HeldRange> ranges) {
+  lifecycle.record_stale_ranges(std::move(ranges));
+  co_return Status();
+}
 
 Task<Status> apply_message(ReplicaHost& host, ContinueRowsMessage message) {
   Result<StoredReplica> copy = co_await host.get_store().open_copy(/*should_verify=*/false);
@@ -146,12 +166,50 @@ Task<Status> apply_message(ReplicaHost& host, ContinueRowsMessage message) {
     co_return make_error(ErrorCode::data_corrupt, "the copy has version {}, expected version {}",
                          copy->marker.version, message.copy_version);
   }
-  RowContinuation continuation(host, *std::move(copy));
-  for (const StreamSegment& segment : message.segments) {
-    const Status status = co_await continuation.apply_segment(segment);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
+  RowContinuation continuation(host.get_context(), *copy, [&host](std::vector<HeldRange> ranges) {
+    return record_stale_ranges(host.get_lifecycle(), std::move(ranges));
+  });
+  co_return co_await continuation.apply_segments(std::move(message.segments));
+}
+
+Task<Status> apply_to_former_copy(ReplicaHost& host, const OpenedFormerCopy& former,
+                                  std::vector<StreamSegment> segments) {
+  RowContinuation continuation(
+      host.get_context(), former.stored, [&](std::vector<HeldRange> ranges) {
+        FormerCopy copy = former.copy;
+        copy.description.ranges = std::move(ranges);
+        return host.get_store().update_former_copy(former.options.directory, std::move(copy));
+      });
+  co_return co_await continuation.apply_segments(std::move(segments));
+}
+
+Task<Status> continue_former_copy(ReplicaHost& host, ContinueFormerCopyMessage message) {
+  const Mutex::Guard guard = co_await host.get_former_copies().lock_engines();
+  if (host.get_context().views.get() == nullptr || !host.is_lossy_recovery_pending())
+    co_return Status();
+  CIRRUS_PROBE("a recovery plan continues a quarantined copy from the logs");
+  host.get_context().runtime.log(Severity::info, "storage_continuation_started",
+                                 "{} reads {} stream segments", get_quarantine_name(message.id),
+                                 message.rows.segments.size());
+  ReplicaStore& store = host.get_store();
+  Result<OpenedFormerCopy> former =
+      co_await store.open_former_copy(message.id, message.rows.copy_version);
+  if (!former.is_ok()) {
+    if (!former.has_error(ErrorCode::file_not_found))
+      host.get_former_copies().mark_unreadable(message.id);
+    co_return former.get_error();
   }
-  co_return Status();
+  const Status status =
+      co_await apply_to_former_copy(host, *former, std::move(message.rows.segments));
+  if (status.has_error(ErrorCode::data_corrupt))
+    host.get_former_copies().mark_unreadable(message.id);
+  co_await store.close_engine(std::move(former->stored.engine));
+  co_return status;
+}
+
+void log_failure(const RoleContext& context, const Status& status) {
+  context.runtime.log(Severity::warning, "storage_continuation_failed", "{}",
+                      status.get_error().to_string());
 }
 
 }  // namespace
@@ -161,8 +219,7 @@ Task<> continue_moved_rows(ReplicaHost& host) {
   const Status status = co_await apply_message(host, host.take_continuation());
   co_await host.get_store().close_copy();
   if (status.is_ok()) co_return;
-  host.get_context().runtime.log(Severity::warning, "storage_continuation_failed", "{}",
-                                 status.get_error().to_string());
+  log_failure(host.get_context(), status);
   if (!status.has_error(ErrorCode::data_corrupt)) {
     co_await sleep_for(kMaxRebuildDelay);
     co_return;
@@ -171,6 +228,16 @@ Task<> continue_moved_rows(ReplicaHost& host) {
   if (lifecycle.get_phase() == ReplicaPhase::former)
     lifecycle.resume_membership(*host.get_store().get_membership());
   lifecycle.record_damage();
+}
+
+Task<> continue_former_copies(ReplicaHost& host) {
+  while (true) {
+    ContinueFormerCopyMessage message = co_await host.get_former_copies().take_continuation();
+    const Status status = co_await continue_former_copy(host, std::move(message));
+    if (status.is_ok()) continue;
+    log_failure(host.get_context(), status);
+    co_await sleep_for(kMaxRebuildDelay);
+  }
 }
 
 }  // namespace cirrus::storage

@@ -10,4 +10,7 @@ namespace cirrus::storage {
 // message applies no mutation twice, and neither does the copy's own stream.
 Task<> continue_moved_rows(ReplicaHost& host);
 
+// Applies each ContinueFormerCopyMessage in the same way, while a lossy recovery is pending.
+Task<> continue_former_copies(ReplicaHost& host);
+
 }  // namespace cirrus::storage

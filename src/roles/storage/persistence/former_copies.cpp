@@ -40,16 +40,41 @@ Status remove_copy_description(FileSystem& file_system, const std::string& direc
   return file_system.sync_directory(directory);
 }
 
-Result<std::string> find_former_copy_directory(FileSystem& file_system, uint64_t id,
-                                               Version version) {
+Result<OpenedFormerCopy> open_former_copy(FileSystem& file_system, const EngineOpener& open_engine,
+                                          const StorageOptions& options, uint64_t id,
+                                          Version version) {
   const Result<CopiesByDirectory> copies = read_copy_descriptions(file_system);
   CIRRUS_RETURN_IF_ERROR(copies);
-  for (const auto& [directory, copy] : *copies) {
-    // After a restore of the data directory, two states of an engine may have the same id.
-    if (copy.id == id && copy.description.point.version == version) return directory;
+  // After a restore of the data directory, two states of an engine may have the same id.
+  const auto found = std::ranges::find_if(*copies, [&](const auto& entry) {
+    return entry.second.id == id && entry.second.description.point.version == version;
+  });
+  if (found == copies->end()) {
+    return make_error(ErrorCode::file_not_found, "{} has no description of a copy at version {}",
+                      get_quarantine_name(id), version);
   }
-  return make_error(ErrorCode::file_not_found, "{} has no description of a copy at version {}",
-                    get_quarantine_name(id), version);
+  auto [directory, copy] = *found;
+  EngineOptions engine_options = make_engine_options(options, id);
+  engine_options.directory = directory;
+  const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, engine_options);
+  CIRRUS_RETURN_IF_ERROR(engine);
+  Result<StoredReplica> stored = load_replica(*engine, copy.description.team);
+  CIRRUS_RETURN_IF_ERROR(stored);
+  if (stored->marker.version != version) {
+    return make_error(ErrorCode::data_corrupt, "{} has version {}, expected version {}", directory,
+                      stored->marker.version, version);
+  }
+  return OpenedFormerCopy{std::move(copy), std::move(engine_options), *std::move(stored)};
+}
+
+Task<ContinueFormerCopyMessage> FormerCopyService::take_continuation() {
+  while (!continuation_.has_value()) co_await continuation_received_.wait();
+  co_return *std::exchange(continuation_, std::nullopt);
+}
+
+void FormerCopyService::handle_continue_copy(ContinueFormerCopyMessage message) {
+  continuation_ = std::move(message);
+  continuation_received_.notify_all();
 }
 
 Task<Result<FormerCopies>> FormerCopyService::handle_list_copies(

@@ -5,20 +5,30 @@
 
 #include <set>
 
+#include "protocol/moved_row_messages.h"
 #include "protocol/salvage_messages.h"
+#include "roles/storage/persistence/disk_format.h"
 #include "rpc/service.h"
 #include "runtime/file_system.h"
+#include "runtime/mutex.h"
 
 namespace cirrus::storage {
 
-// Requires: the engine in `directory` is closed, and changes only after remove_copy_description().
+// Requires: until remove_copy_description(), only a continuation changes the engine in `directory`.
 Status write_copy_description(FileSystem& file_system, const std::string& directory,
                               const FormerCopy& copy);
 Status remove_copy_description(FileSystem& file_system, const std::string& directory);
 
-// Returns the quarantine directory of the copy with `id` and `version`, or file_not_found.
-Result<std::string> find_former_copy_directory(FileSystem& file_system, uint64_t id,
-                                               Version version);
+struct OpenedFormerCopy {
+  FormerCopy copy;  // After an interrupted continuation, its ranges may trail those of `stored`.
+  EngineOptions options;
+  StoredReplica stored;
+};
+
+// Opens the copy with `id` and `version`. Fails with file_not_found if it has no description.
+Result<OpenedFormerCopy> open_former_copy(FileSystem& file_system, const EngineOpener& open_engine,
+                                          const StorageOptions& options, uint64_t id,
+                                          Version version);
 
 // Reads the descriptions for each request, because an operator may move a directory at any time.
 class FormerCopyService {
@@ -27,16 +37,27 @@ class FormerCopyService {
 
   void add_handlers(rpc::Service& service) {
     service.add_handler(this, &FormerCopyService::handle_list_copies);
+    service.add_handler(this, &FormerCopyService::handle_continue_copy);
   }
 
   // Replies omit the copy with `id` until the node restarts.
   void mark_unreadable(uint64_t id) { unreadable_ids_.insert(id); }
 
+  // Returns the last received message once, and waits for one if there is none.
+  Task<ContinueFormerCopyMessage> take_continuation();
+
+  // The engine of a former copy may be open only under this lock.
+  Task<Mutex::Guard> lock_engines() { return engine_mutex_.lock(); }
+
  private:
+  void handle_continue_copy(ContinueFormerCopyMessage message);
   Task<Result<FormerCopies>> handle_list_copies(ListFormerCopiesRequest request);
 
   Disk& disk_;
   std::set<uint64_t> unreadable_ids_;
+  std::optional<ContinueFormerCopyMessage> continuation_;
+  Condition continuation_received_;
+  Mutex engine_mutex_;
 };
 
 }  // namespace cirrus::storage

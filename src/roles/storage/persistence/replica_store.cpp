@@ -4,7 +4,6 @@
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
 #include "roles/storage/memory_budget.h"
-#include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"
 #include "roles/storage/transfer/transfer_messages.h"
 
@@ -206,22 +205,35 @@ Task<> ReplicaStore::record_former_copy(CopyDescription description) {
       }));
 }
 
+Task<Result<OpenedFormerCopy>> ReplicaStore::open_former_copy(uint64_t id, Version version) {
+  return run_job(
+      [open_engine = open_engine_, options = options_, id, version](FileSystem& file_system) {
+        return storage::open_former_copy(file_system, open_engine, options, id, version);
+      });
+}
+
+Task<Status> ReplicaStore::update_former_copy(std::string directory, FormerCopy copy) {
+  return run_job(
+      [directory = std::move(directory), copy = std::move(copy)](FileSystem& file_system) {
+        return write_copy_description(file_system, directory, copy);
+      });
+}
+
+Task<> ReplicaStore::close_engine(std::shared_ptr<Engine> engine) {
+  while (engine.use_count() > 1) co_await sleep_for(10ms);
+  co_await require_success(
+      run_job([engine = std::move(engine)](FileSystem& /*file_system*/) { return Status(); }));
+}
+
 Task<Result<StoredReplica>> ReplicaStore::convert_former_copy(uint64_t id, Version version,
                                                               Membership membership,
                                                               VersionMarker marker) {
   auto search = run_job([open_engine = open_engine_, storage_options = options_, id,
                          version](FileSystem& file_system) -> Result<EngineOptions> {
-    const Result<std::string> directory = find_former_copy_directory(file_system, id, version);
-    CIRRUS_RETURN_IF_ERROR(directory);
-    EngineOptions options = make_engine_options(storage_options, id);
-    options.directory = *directory;
-    const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
-    CIRRUS_RETURN_IF_ERROR(engine);
-    const Result<Version> stored_version = read_stored_version(**engine, ReadMode::blocking);
-    CIRRUS_RETURN_IF_ERROR(stored_version);
-    if (*stored_version == version) return options;
-    return make_error(ErrorCode::data_corrupt, "{} has version {}, expected version {}", *directory,
-                      *stored_version, version);
+    const Result<OpenedFormerCopy> former =
+        storage::open_former_copy(file_system, open_engine, storage_options, id, version);
+    CIRRUS_RETURN_IF_ERROR(former);
+    return former->options;
   });
   const Result<EngineOptions> options = co_await std::move(search);
   CIRRUS_CO_RETURN_IF_ERROR(options);

@@ -5,6 +5,7 @@
 #include "cluster/role.h"
 #include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/disk_format.h"
+#include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/transfer/rebuild_progress.h"
 #include "runtime/disk_space.h"
@@ -70,6 +71,12 @@ class ReplicaStore {
   // stay in quarantine, without their description.
   Task<Result<StoredReplica>> convert_former_copy(uint64_t id, Version version,
                                                   Membership membership, VersionMarker marker);
+
+  // These three do not use the stored copy, and may run beside any other operation.
+  Task<Result<OpenedFormerCopy>> open_former_copy(uint64_t id, Version version);
+  Task<Status> update_former_copy(std::string directory, FormerCopy copy);
+  // Returns once `engine` has no other user and is closed.
+  Task<> close_engine(std::shared_ptr<Engine> engine);
 
   // Both require a closed, damaged copy. The first returns its shards, with the unreadable ranges
   // as incomplete. The second replaces it by a copy of its readable rows and quarantines it, but

@@ -82,7 +82,8 @@ std::vector<HeldRange> ShardMap::list_held_ranges() const {
   for (const auto& [range, state] : list_records()) {
     if (state.copy != CopyState::absent)
       ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
-    if (state.dropped_version != 0) ranges.push_back({range, false, true, state.dropped_version});
+    if (state.dropped_version != 0)
+      ranges.push_back({range, false, true, state.dropped_version, state.continued_stream});
   }
   return ranges;
 }

@@ -25,7 +25,8 @@ struct ShardState {
   // If not 0, the range left the team at this version and is not complete. Its rows of that version
   // remain, unreadable, until another node confirms a copy.
   Version dropped_version = 0;
-  CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version));
+  std::optional<StreamId> continued_stream;  // See HeldRange.
+  CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version), (4, continued_stream));
 
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };
