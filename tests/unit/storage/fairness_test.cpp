@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
+#include "base/random.h"
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/reads/fair_semaphore.h"
 #include "roles/storage/reads/turn_scheduler.h"
@@ -27,7 +30,7 @@ TEST(FairSemaphore, RotatesOverTenantsAndSkipsCancelledWaiters) {
   scheduler.run_turn({});
   cancelled_tasks.cancel_all();
   while (tasks.size() > 0) scheduler.run_turn({});
-  EXPECT_EQ(order, "aabcaba");
+  EXPECT_EQ(order, "aabcaab");
 }
 
 TEST(FairSemaphore, TenantGetsAQuarterOfThePermitsInItsTurn) {
@@ -39,7 +42,66 @@ TEST(FairSemaphore, TenantGetsAQuarterOfThePermitsInItsTurn) {
     tasks.spawn(hold_permit_for_one_turn(semaphore, tenant, order));
   }
   while (tasks.size() > 0) scheduler.run_turn({});
-  EXPECT_EQ(order, "xxxxxxxxaabccaaca");
+  EXPECT_EQ(order, "xxxxxxxxaabaccaac");
+}
+
+// Clients of one semaphore that request their next permit when they release one.
+struct ClosedLoop {
+  static constexpr size_t kPermitCount = 64;
+
+  Task<> run_client(std::function<TenantId()> choose_tenant) {
+    while (true) {
+      const TenantId tenant = choose_tenant();
+      const size_t first_count = grant_count;
+      FairSemaphore::Permit permit(semaphore, tenant);
+      co_await permit.wait_until_granted();
+      waits[tenant].push_back(grant_count++ - first_count);
+      co_await wait_for_phase(TurnPhase::next_turn);
+    }
+  }
+
+  void add_clients(size_t count, const std::function<TenantId()>& choose_tenant) {
+    for (size_t index = 0; index < count; ++index) tasks.spawn(run_client(choose_tenant));
+  }
+
+  void run_until(size_t count) {
+    while (grant_count < count) scheduler.run_turn({});
+  }
+
+  Scheduler scheduler;
+  FairSemaphore semaphore{kPermitCount};
+  size_t grant_count = 0;
+  std::map<TenantId, std::vector<size_t>> waits;  // In grants to other clients.
+  TaskGroup tasks{scheduler};
+};
+
+TEST(FairSemaphore, PopularTenantsWaitAtMostTwiceTheMeanInAnOverload) {
+  constexpr size_t kClientCount = 512;
+  Random random(1);
+  ClosedLoop loop;
+  // Zipf's law with exponent 1, over 4,000 tenants.
+  loop.add_clients(kClientCount,
+                   [&] { return static_cast<TenantId>(std::pow(4000, random.draw_fraction())); });
+  loop.run_until(100'000);
+  for (const auto& [tenant, waits] : loop.waits) {
+    EXPECT_LE(std::ranges::max(waits), 2 * kClientCount) << "tenant " << tenant;
+  }
+}
+
+TEST(FairSemaphore, FloodDelaysAQuietTenantByOneTurn) {
+  ClosedLoop loop;
+  loop.add_clients(5000, [] { return TenantId{1}; });
+  loop.add_clients(1, [] { return TenantId{2}; });
+  loop.run_until(20'000);
+  EXPECT_LE(std::ranges::max(loop.waits.at(2)), 2 * ClosedLoop::kPermitCount);
+}
+
+TEST(FairSemaphore, FloodLeavesOtherTenantsOverTwoThirdsOfTheGrants) {
+  ClosedLoop loop;
+  loop.add_clients(5000, [] { return TenantId{1}; });
+  loop.add_clients(500, [tenant = std::make_shared<TenantId>(1)] { return ++*tenant; });
+  loop.run_until(60'000);
+  EXPECT_LT(loop.waits.at(1).size(), loop.grant_count / 3);
 }
 
 Task<> read_one_kibibyte(TurnScheduler& turns, char tenant, std::string& order) {
