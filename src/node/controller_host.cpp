@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+#include "base/probe.h"
 #include "roles/coordinator/coordinator.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
@@ -11,6 +13,8 @@ namespace {
 
 constexpr Duration kFitnessCheckInterval = 100ms;
 constexpr Duration kViewTimeout = 1s;  // After a change of the coordinators.
+constexpr Duration kMinHandOverInterval = 5s;
+constexpr Duration kMaxHandOverInterval = 10min;
 // About that of a resignation 30 s ago, so the node still gets a term if the others keep resigning.
 constexpr uint32_t kBlockedPortPenalty = 500;
 constexpr uint32_t kWrongClockPenalty = 500'000;
@@ -144,8 +148,24 @@ Task<> ControllerHost::follow_fitness() {
         get_penalty(options_.capabilities, view != nullptr && has_proxy(*view, context_.node.id));
     if (std::exchange(penalty, new_penalty) != new_penalty) elector_.set_penalty(penalty);
     if (unfitness > previous) elector_.resign();
+    if (is_drained) resign_for_undrained_node(*view);
     elector_.limit_term_lease(compute_lease_limit(context_));
   }
+}
+
+// A drained node wins an election if the coordinators have yet to hear of its penalty, or of the
+// other candidates. The sequencer's node is a candidate, but may be less fit, so the delay doubles.
+void ControllerHost::resign_for_undrained_node(const ClusterView& view) {
+  const Instant now = context_.runtime.get_time();
+  if (!elector_.get_campaign().is_elected() || view.controller != context_.node.address ||
+      view.state.configuration.is_drained(view.transaction_roles.sequencer.node.id) ||
+      now < next_hand_over_time_) {
+    return;
+  }
+  CIRRUS_PROBE("a controller that was elected while drained resigns");
+  next_hand_over_time_ =
+      now + apply_backoff(kMinHandOverInterval, hand_over_count_++, kMaxHandOverInterval);
+  elector_.resign();
 }
 
 // A pause of the controller's process alone stops no transaction, and must not end the short lease.

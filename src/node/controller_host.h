@@ -30,6 +30,7 @@ class ControllerHost {
   Task<> wait_until_term_ends(uint64_t term_id);
   Task<> resign_on_failure();
   Task<> follow_fitness();
+  void resign_for_undrained_node(const ClusterView& view);
   Task<> extend_leases();
 
   RoleContext context_;
@@ -39,6 +40,8 @@ class ControllerHost {
   std::unique_ptr<ControllerRole> controller_;
   std::optional<UnfinishedRecovery> unfinished_recovery_;  // As of `term_end_time_`.
   Instant term_end_time_;
+  uint32_t hand_over_count_ = 0;  // The resignations of resign_for_undrained_node().
+  Instant next_hand_over_time_;
   TaskGroup tasks_;
 };
 

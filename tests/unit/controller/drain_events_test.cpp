@@ -6,6 +6,33 @@ namespace {
 
 using DrainEvents = ClusterFixture;
 
+// The drained node knows of its drain when it wins, because no other candidate runs.
+TEST_F(DrainEvents, ControllerThatWasElectedWhileDrainedResigns) {
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(3, {kLogOnly, kStatelessOnly, kStorageOnly}),
+       .coordinator_count = 3});
+  ProcessList candidates;
+  for (const Machine& machine : cluster->get_machines()) candidates.push_back(machine.nodes[1]);
+  std::erase_if(candidates,
+                [&](const Process* node) { return has_role(*node, RoleKind::controller); });
+  Process& drained_node = *candidates.front();
+  ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(drained_node)}}).is_ok());
+  run_transactions(5s);
+  const ProcessList other_candidates = {candidates.back(),
+                                        &cluster->find_role(RoleKind::controller)};
+  for (Process* node : other_candidates) node->crash();
+  get_world().run_for(5s);
+  ASSERT_EQ(fetch_status().controller.value().address, drained_node.get_address());
+
+  for (Process* node : other_candidates) node->restart();
+  run_transactions(30s);
+  EXPECT_FALSE(has_role(drained_node, RoleKind::controller));
+  recovery_count = 0;
+  run_transactions(30s);
+  EXPECT_EQ(recovery_count, 0);
+  check_acknowledged_commits();
+}
+
 TEST_F(DrainEvents, NodeThatLeavesItsTeamReportsNoDivergence) {
   start_cluster();
   std::vector<std::string> divergences;
