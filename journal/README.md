@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Outcome lookups while the bucket's team is down](outcomes-from-the-logs.md)
 - [Placement under bad links and slow machines](placement.md)
 - [Recovery](recovery.md)
+- [A node registers while its copy opens](slow-openings.md)
 - [One recovery plan](recovery-plan.md)
 - [A resumed log loses no commit](resumed-logs.md)
 - [An isolated node asks for access to its data directory](revocation-lease.md)

@@ -18,8 +18,6 @@ otherwise. Paths are below `src/`.
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 880899 on branch `next/seed-880899` | A read is blocked for 5 s after a partition of one of four machines. | A restarted node is still opening RocksDB, so it has not registered and cannot take a log. The open compacts 296 KB, probably to remove range tombstones, which takes 72 s at the seed's 4 KiB/s. The run injects its next failure once the cluster is fully replicated without that node. Either the run must wait for every running node, or a node must register before its storage opens. |
-| 920015695 at a790f43 | A commit waits over 5 s after one of four machines is isolated. | Another machine was still starting after 36 s. A node serves no role, not even its log, until its engine has removed excess range tombstones, and the simulated engine without a cache removes all. The check took that node for a lost coordinator, so two machines were down. |
 | 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
 | 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants its base credit before it knows the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
 
@@ -120,18 +118,13 @@ that storage nodes have already received: the accepted plan's newest version is 
 No acknowledged commit is lost, and the controller asks for a new `recover`. It cannot tell these logs from older disks, because the plan does not record which of its versions were known to be
 committed. The test's expectation thus holds only if the power loss falls between two batches. Either the test must wait for that, or the plan must record its committed version; neither is done.
 
-## A slow opening of the engine delays a node's other roles
-
-In a seed with `--engine mixed`, a node spent over 25 simulated seconds in RocksDB's removal of range tombstones at its opening, and registered with no controller meanwhile,
-although the cluster needed its log. The conversion no longer writes such tombstones, but clients' range clears on RocksDB can. Registering before storage has opened would remove the dependency.
-
 ## The 20,000 seeds of 196a4ae4
 
-Five of `--seeds 530000001..530020000` fail. Their traces were read briefly, and none is fixed.
+Five of `--seeds 530000001..530020000` failed. All five causes are fixed.
 
-| Seed | Violation | What the trace shows |
+| Seed | Violation | Cause |
 |---|---|---|
-| 530011307 | `recover` loses a row that a copy and the logs held | [Fixed](moved-rows.md#open-copies-before-a-retired-generation): a retired generation was not reinstated. |
-| 530010335 | `recover` lists all tenants as lost, although a copy and the logs hold them | The last member has a damaged RocksDB table. After a restart it logs nothing beyond `node_started` for 18 s, so the plan takes it for absent. Probably a slow or hung opening, as in seed 880899. |
-| 530014456 | A member is unreachable and has no copy at the deadline | Not read |
-| 530015501, 530017201 | A drained node keeps a role | Not read |
+| 530011307 | `recover` loses a row that a copy and the logs held | [A retired generation was not reinstated](moved-rows.md#open-copies-before-a-retired-generation). |
+| 530010335 | `recover` lists all tenants as lost, although a copy and the logs hold them | [The last member was still opening its copy](slow-openings.md). |
+| 530014456 | A member is unreachable and has no copy at the deadline | [The simulator overcharged an opening](slow-openings.md#the-simulated-opening-was-too-slow). |
+| 530015501, 530017201 | A drained node keeps a role | [It was elected just after it had learned of its drain](bugs/bug-drained-node-stays-controller.md). |

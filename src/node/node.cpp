@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "base/probe.h"
 #include "base/software_version.h"
 #include "cluster/disaster_recovery/unused_data.h"
 #include "cluster/link_service.h"
@@ -145,13 +146,21 @@ class Node {
     context_.runtime.log(Severity::info, "roles_handed_over", "the view gives this node no role");
   }
 
-  // The node registers only when its disk roles are open, so that no report lacks one of them.
+  // The node registers only when its logs are open, so that no report lacks one of them. The
+  // opening of a copy may take minutes, and the cluster may need the other roles meanwhile.
   Task<Error> serve_roles() {
     if (options_.capabilities.log) {
       auto log_host = co_await open_log_host(context_, *options_.roles.log);
       CIRRUS_CO_RETURN_IF_ERROR(log_host);
       log_host_ = *std::move(log_host);
     }
+    std::optional<Error> error;
+    co_await race(store_result(serve_storage(), error), store_result(serve_controllers(), error));
+    co_return *error;
+  }
+
+  // Returns only if the storage role cannot open.
+  Task<Error> serve_storage() {
     if (options_.capabilities.storage) {
       tenant_store_.emplace(context_);
       StorageOptions storage_options = *options_.roles.storage;
@@ -162,6 +171,22 @@ class Node {
       auto storage = co_await open_storage(context_, storage_options, options_.open_engine);
       CIRRUS_CO_RETURN_IF_ERROR(storage);
       storage_ = *std::move(storage);
+      health_changed_.notify_all();
+    }
+    co_await sleep_forever();
+    fail_assertion(__FILE__, __LINE__, "sleep_forever() does not return");
+  }
+
+  Task<> wait_for_storage() {
+    while (options_.capabilities.storage && storage_ == nullptr) co_await health_changed_.wait();
+  }
+
+  Task<Error> serve_controllers() {
+    co_await race(wait_for_storage(), run_timer(options_.roles.session->storage_opening_wait));
+    if (options_.capabilities.storage && storage_ == nullptr) {
+      CIRRUS_PROBE("a node registers before its storage has opened");
+      context_.runtime.log(Severity::info, "storage_opening",
+                           "the node serves its other roles until its copy has opened");
     }
     co_await membership_->wait_until_joined();
     const std::vector<Address> known_nodes = list_coordinators_and_logs(

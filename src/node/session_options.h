@@ -13,6 +13,8 @@ struct SessionOptions {
   Duration max_retry_delay = 200ms;
   // How long a peer waits for the controller when it forwards a heartbeat.
   Duration relay_timeout = 300ms;
+  // A node registers once its storage has opened, or after this time without the copy's progress.
+  Duration storage_opening_wait = 1s;
   // A stopping node exits after this time, even if it still has roles.
   Duration hand_over_timeout = 3s;
 };

@@ -52,11 +52,11 @@ EngineOpener make_unwrapped_opener(EngineKind kind, uint64_t seed) {
 
 EngineOpener make_engine_opener(const ClusterOptions& options, uint64_t seed) {
   EngineOpener open = make_unwrapped_opener(options.engine, seed);
-  if (!options.wrap_engine) return open;
   return [open, wrap = options.wrap_engine](FileSystem& file_system,
                                             const EngineOptions& engine_options) {
     Result<std::shared_ptr<Engine>> engine = open(file_system, engine_options);
-    if (engine.is_ok()) *engine = wrap(*engine);
+    SimulatedFileSystem::record_engine_opening(file_system);
+    if (engine.is_ok() && wrap) *engine = wrap(*engine);
     return engine;
   };
 }

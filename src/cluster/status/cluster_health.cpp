@@ -5,6 +5,7 @@
 
 #include "cluster/status/clock_comparison.h"
 #include "cluster/status/spread_assessment.h"
+#include "cluster/storage_opening.h"
 
 namespace cirrus {
 namespace {
@@ -338,6 +339,7 @@ class HealthAssessment {
   std::string find_member_defect(TeamId team, const TeamMember& member) const {
     const NodeReport* report = find_live_report(member.node.id);
     if (report == nullptr) return "is down";
+    if (is_opening_storage(*report)) return "is opening its copy";
     if (report->storage && report->storage->is_damaged) return "has a damaged copy";
     if (!member.is_ready || !has_complete_copy(team, *report)) return "is copying";
     const Version committed_version = status_.controller->committed_version;

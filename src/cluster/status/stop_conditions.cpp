@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/status/cluster_health.h"
+#include "cluster/storage_opening.h"
 
 namespace cirrus {
 namespace {
@@ -208,7 +209,8 @@ Status check_node_may_stop(const ClusterStatus& status, const NodeInfo& node) {
     const DrainTarget target = get_target(status.view->state.configuration.maintenance);
     // The other nodes of the maintenance may be down already.
     const bool are_others_up = std::ranges::all_of(status.nodes, [&](const ObservedNode& other) {
-      return other.is_alive || target.contains(other.report.node) ||
+      return (other.is_alive && !is_opening_storage(other.report)) ||
+             target.contains(other.report.node) ||
              status.view->state.configuration.is_drained(other.report.node.id);
     });
     if (!target.contains(node)) {

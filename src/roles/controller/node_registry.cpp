@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "cluster/storage_opening.h"
 #include "runtime/disk_space.h"
 
 namespace cirrus::controller {
@@ -13,6 +14,8 @@ constexpr Duration kLinkFaultDuration = 10s;
 constexpr Duration kMinRecentFaultDuration = 5s;
 // Longer than a failed link check, which must outrank a link that is only slow.
 constexpr Duration kSlowLinkRenewalInterval = 1s;
+// Several times the longest delay between two registration attempts of a node.
+constexpr Duration kDeferredReportLifetime = 2s;
 
 }  // namespace
 
@@ -117,6 +120,7 @@ uint64_t NodeRegistry::record_relayed_heartbeat(NodeReport report, uint64_t toke
 
 void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   relay_tokens_.erase(report.node.id);
+  deferred_opening_times_.erase(report.node.address);
   record.is_relayed = record.session == 0;
   record.is_silent = false;
   const Duration interval =
@@ -131,6 +135,7 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   update_disk_space(record);
   update_cpu_usage(record);
   record.last_report_time = clock_;
+  if (record.report.storage.has_value()) record.last_storage_report_time = clock_;
   if (!record.is_relayed && !is_suspect(record)) record.last_healthy_time = clock_;
 }
 
@@ -348,6 +353,28 @@ bool NodeRegistry::has_relayed_node() const {
   return std::ranges::any_of(records_, [&](const auto& entry) { return is_relayed(entry.second); });
 }
 
+bool NodeRegistry::has_complete_report(NodeId node) const {
+  return is_alive(node) && !is_opening_storage(find_node(node)->report);
+}
+
+void NodeRegistry::record_deferred_report(const NodeReport& report) {
+  std::erase_if(deferred_opening_times_, [&](const auto& entry) {
+    return entry.first == report.node.address || clock_ - entry.second >= kDeferredReportLifetime;
+  });
+  if (is_opening_storage(report)) deferred_opening_times_[report.node.address] = clock_;
+}
+
+std::optional<Address> NodeRegistry::find_opening_node() const {
+  for (const auto& [id, record] : records_) {
+    if (is_opening_storage(record.report) && (is_alive(record) || is_relayed(record)))
+      return record.report.node.address;
+  }
+  for (const auto& [address, time] : deferred_opening_times_) {
+    if (clock_ - time < kDeferredReportLifetime) return address;
+  }
+  return std::nullopt;
+}
+
 bool NodeRegistry::is_suspect(const NodeRecord& record) const {
   return record.disk_speed.is_slower_than_peers() ||
          record.engine_speed.is_slower_than_teammates() ||
@@ -381,8 +408,12 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
     const bool is_running = is_alive(record) || is_relayed(record);
     const bool is_recent = clock_ - record.last_report_time < options_.storage_stall_timeout;
     const StorageStall stall = is_recent ? progress_.get_stall(id) : StorageStall::none;
-    const Duration unhealthy_duration =
+    Duration unhealthy_duration =
         is_running && !is_suspect(record) ? Duration() : get_unhealthy_duration(id);
+    // A new distributor must not restart the failure timeout of a copy that never opens.
+    if (is_opening_storage(record.report)) {
+      unhealthy_duration = std::max(unhealthy_duration, clock_ - record.last_storage_report_time);
+    }
     nodes.push_back(
         {.report = record.report,
          .is_alive = is_running,

@@ -33,6 +33,7 @@ struct NodeRecord {
   bool is_silent = false;   // It has missed a ping since its last report.
   Duration last_report_time{};
   Duration last_healthy_time{};
+  Duration last_storage_report_time{};  // Of the last report with a StorageProgress.
 
   DiskSpeed disk_speed;
   RecurringStalls recurring_stalls;
@@ -151,6 +152,12 @@ class NodeRegistry {
   // it gets no role, but list_nodes() shows it as alive, so its storage replica stays in use.
   bool is_relayed(const NodeRecord& record) const;
   bool has_relayed_node() const;
+  // Whether the node is alive, and its report describes any copy that it has.
+  bool has_complete_report(NodeId node) const;
+  // Call it for each report that the controller refuses with a retryable error.
+  void record_deferred_report(const NodeReport& report);
+  // Returns a running node with is_opening_storage(), even if its registration is deferred.
+  std::optional<Address> find_opening_node() const;
   // Whether, in the last link check of recruits, a node answered a peer but not the controller.
   bool is_controller_cut_off() const { return is_controller_cut_off_; }
   void set_is_controller_cut_off(bool is_cut_off) { is_controller_cut_off_ = is_cut_off; }
@@ -187,7 +194,8 @@ class NodeRegistry {
   const ControllerOptions& options_;
   std::map<NodeId, NodeRecord> records_;
   std::map<NodeId, uint64_t> relay_tokens_;
-  std::map<std::string, LinkFaults> link_faults_;  // By zone.
+  std::map<Address, Duration> deferred_opening_times_;  // Of each node's last such report.
+  std::map<std::string, LinkFaults> link_faults_;       // By zone.
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;

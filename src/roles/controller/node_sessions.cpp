@@ -37,6 +37,8 @@ Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
       admitted.has_error(ErrorCode::history_diverged)) {
     context_.runtime.log(Severity::warning, "node_refused", "{}", admitted.get_error().message);
   }
+  if (admitted.has_error(ErrorCode::unavailable))
+    context_.registry.record_deferred_report(request.report);
   if (!admitted.is_ok()) co_return writer.fail(admitted.get_error());
 
   const SessionId session = context_.registry.open_session(request.report);
@@ -130,7 +132,10 @@ void NodeSessions::handle_heartbeat(HeartbeatMessage message) {
 }
 
 Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequest request) {
-  CIRRUS_RETURN_IF_ERROR(history_guard_.check_node(request.report));
+  const Status admitted = history_guard_.check_node(request.report);
+  if (admitted.has_error(ErrorCode::unavailable))
+    context_.registry.record_deferred_report(request.report);
+  CIRRUS_RETURN_IF_ERROR(admitted);
   const NodeRecord* record = context_.registry.find_node(request.report.node.id);
   const bool has_reported = record != nullptr && record->report.boot_id == request.report.boot_id;
   const bool can_confirm_view =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/storage_opening.h"
 #include "runtime/disk_space.h"
 
 namespace cirrus::distributor {
@@ -28,12 +29,15 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
     const auto [position, is_new] =
         nodes_.try_emplace(status.report.node.id, Entry{{}, now - status.unhealthy_duration});
     Entry& entry = position->second;
-    if (is_new) last_registration_time_ = now;
+    const bool is_opening = is_opening_storage(status.report);
+    if (is_new || (is_opening_storage(entry.status.report) && !is_opening))
+      last_registration_time_ = now;
     entry.status = status;
     if (status.storage_stall != StorageStall::none) entry.last_stall_time = now;
     if (status.is_suspect) entry.last_suspect_time = now;
     if (!status.is_alive) continue;
-    live_addresses_.insert(status.report.node.address);
+    // The node is not yet live as a member, and must not supersede itself.
+    if (!is_opening) live_addresses_.insert(status.report.node.address);
     if (is_healthy(status.report.node.id)) entry.last_healthy_time = now;
     const StorageProgress progress = status.report.storage.value_or(StorageProgress());
     committed_version_ = std::max(committed_version_, progress.committed_version);

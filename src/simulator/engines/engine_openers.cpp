@@ -169,6 +169,7 @@ EngineOpener make_simulated_rocksdb_opener(uint64_t seed) {
     Result<std::shared_ptr<Engine>> engine =
         open_rocksdb_engine_in(environment, file_system, options);
     CIRRUS_RETURN_IF_ERROR(engine);
+    environment->finish_opening();
     return std::make_shared<SeededEngine>(*std::move(engine), std::move(environment),
                                           seeds->draw_bits());
   };

@@ -1,5 +1,7 @@
 #include "simulator/engines/rocksdb_environment.h"
 
+#include <rocksdb/rate_limiter.h>
+
 #include <algorithm>
 #include <filesystem>
 
@@ -27,6 +29,9 @@ bool has_damaged_properties(File& file) {
   const Result<uint64_t> file_bytes = file.get_size();
   return file_bytes.is_ok() && rocksdb_engine::has_damaged_properties(*file_bytes, read);
 }
+
+// The engine's lowest rate of compactions, for which the simulated disk's rate stands.
+constexpr int64_t kLowestBytesPerSecond = 48 * kMebibyte;
 
 class FileInput final : public rocksdb::SequentialFile, public rocksdb::RandomAccessFile {
  public:
@@ -80,12 +85,19 @@ rocksdb::Status adapt_file(Result<std::unique_ptr<File>> file, std::unique_ptr<I
 
 class RocksDbEnvironment::FileOutput final : public rocksdb::WritableFile {
  public:
-  FileOutput(std::unique_ptr<File> file, RocksDbEnvironment* owner, std::string path, bool is_paced)
-      : file_(std::move(file)), owner_(*owner), path_(std::move(path)), is_paced_(is_paced) {}
+  FileOutput(std::unique_ptr<File> file, RocksDbEnvironment* owner, std::string path,
+             std::optional<int64_t> paced_bytes_per_second)
+      : file_(std::move(file)),
+        owner_(*owner),
+        path_(std::move(path)),
+        paced_bytes_per_second_(paced_bytes_per_second) {}
 
   using WritableFile::Append;
   rocksdb::Status Append(const rocksdb::Slice& bytes) override {
-    if (is_paced_) SimulatedFileSystem::charge_compaction(owner_.files_, bytes.size());
+    if (paced_bytes_per_second_.has_value()) {
+      SimulatedFileSystem::charge_compaction(
+          owner_.files_, bytes.size() * kLowestBytesPerSecond / *paced_bytes_per_second_);
+    }
     const uint64_t offset = std::exchange(size_, size_ + bytes.size());
     const Status status = file_->write(offset, {bytes.data(), bytes.size()});
     if (!status.is_ok()) owner_.new_tables_.clear();
@@ -109,7 +121,7 @@ class RocksDbEnvironment::FileOutput final : public rocksdb::WritableFile {
   std::unique_ptr<File> file_;
   RocksDbEnvironment& owner_;
   std::string path_;
-  bool is_paced_;
+  std::optional<int64_t> paced_bytes_per_second_;
   uint64_t size_ = 0;
 };
 
@@ -145,8 +157,13 @@ rocksdb::Status RocksDbEnvironment::NewWritableFile(const std::string& path,
   // A queued job stands for another thread, so its compaction takes none of the caller's time.
   const bool is_paced = path.ends_with(rocksdb_engine::kTableFileExtension) &&
                         options.rate_limiter != nullptr && !is_running_jobs_;
+  std::optional<int64_t> bytes_per_second;
+  if (is_paced) {
+    bytes_per_second =
+        is_opening_ ? options.rate_limiter->GetBytesPerSecond() : kLowestBytesPerSecond;
+  }
   return adapt_file<FileOutput>(files_.open_file(make_relative_path(path), OpenMode::truncate),
-                                result, this, path, is_paced);
+                                result, this, path, bytes_per_second);
 }
 
 rocksdb::Status RocksDbEnvironment::NewDirectory(const std::string& path,

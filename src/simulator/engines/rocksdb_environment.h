@@ -22,6 +22,10 @@ class RocksDbEnvironment final : public rocksdb::EnvWrapper {
   // Runs the queued jobs, and those that they queue. Requires: RocksDB holds no lock.
   void run_background_jobs();
 
+  // Until this call, a compaction runs at the rate that the engine requests, and then at its
+  // lowest.
+  void finish_opening() { is_opening_ = false; }
+
   const char* Name() const override { return "SimulatedEnvironment"; }
   std::string GetId() const override { return Name(); }
 
@@ -117,6 +121,7 @@ class RocksDbEnvironment final : public rocksdb::EnvWrapper {
   FileSystem& files_;
   rocksdb::FileLock lock_;
   std::deque<Job> jobs_;
+  bool is_opening_ = true;
   bool is_running_jobs_ = false;
   bool has_job_failed_ = false;
   bool has_batch_begun_ = false;

@@ -103,6 +103,10 @@ void FaultContext::provoke_recovery() {
 void FaultContext::restart_after(Process& process, Duration delay) {
   end_fault_after(delay, [this, &process] {
     if (!process.is_running() && std::ranges::count(get_nodes_and_clients(), &process) > 0) {
+      if (Random& random = world.get_random(); random.draw_boolean(0.1)) {
+        process.get_device().engine_opening_end_time =
+            world.get_time() + random.draw_duration(100ms, 4s);
+      }
       process.restart();
     }
   });

@@ -9,6 +9,7 @@ namespace {
 constexpr int kMinUnavailablePollCount = 6;
 constexpr Duration kMinBlockedDuration = 2s;
 constexpr Duration kRestartDuration = 5s;
+constexpr double kSlowOpeningProbability = 0.3;
 
 // Whether `status` would show a team without a replica, or a plan that has yet to be applied.
 bool has_unavailable_ranges(const ClusterSnapshot& snapshot) {
@@ -83,6 +84,9 @@ void RecoveryOperator::pass_time() {
   --remaining_restart_count_;
   Process& node = *random.draw_element(unstable_nodes_);
   node.lose_power();
+  if (random.draw_boolean(kSlowOpeningProbability)) {
+    node.get_device().engine_opening_end_time = world_.get_time() + random.draw_duration(1s, 40s);
+  }
   node.restart();
   restart_end_time_ = world_.get_time() + kRestartDuration;
 }

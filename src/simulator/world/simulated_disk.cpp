@@ -65,6 +65,9 @@ void SimulatedDisk::schedule_job(QueuedJob& job, Duration latency, const DiskWor
   job.calls_end_time = job.calls_start_time + latency;
   job.due_time = job.calls_end_time + Duration(1s) * work.compacted_bytes /
                                           world.get_options().disk.compaction_bytes_per_second;
+  if (work.has_opened_engine) {
+    job.due_time = std::max(job.due_time, process_.get_device().engine_opening_end_time);
+  }
   world.get_events().schedule(job.event, job.due_time);
 }
 

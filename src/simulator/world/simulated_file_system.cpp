@@ -72,6 +72,12 @@ class SimulatedFileSystem::SimulatedFile final : public File {
   bool has_lost_write_ = false;
 };
 
+void SimulatedFileSystem::record_engine_opening(FileSystem& file_system) {
+  if (auto* simulated = dynamic_cast<SimulatedFileSystem*>(&file_system)) {
+    simulated->work_.has_opened_engine = true;
+  }
+}
+
 void SimulatedFileSystem::charge_compaction(FileSystem& file_system, uint64_t byte_count) {
   if (auto* simulated = dynamic_cast<SimulatedFileSystem*>(&file_system)) {
     simulated->work_.compacted_bytes += static_cast<int64_t>(byte_count);

@@ -38,6 +38,8 @@ struct DiskDevice {
   ReadDelay read_delay;
   // No job runs or completes before this world time.
   Duration stalled_until{};
+  // No job that opens a storage engine completes before this world time.
+  Duration engine_opening_end_time{};
   // Models a frozen file system on a storage node, whose DiskLane::control only reads.
   bool is_control_lane_exempt_from_stalls = false;
   // The next write, resize or sync fails with io_error.
@@ -57,6 +59,7 @@ struct DiskWork {
   int64_t sync_count = 0;
   int64_t byte_count = 0;
   int64_t compacted_bytes = 0;
+  bool has_opened_engine = false;
 };
 
 // One process's access to a DiskDevice. It needs no World, but is not thread-safe.
@@ -69,6 +72,9 @@ class SimulatedFileSystem final : public FileSystem {
 
   // Makes the running disk job take the time of a paced compaction of `byte_count`.
   static void charge_compaction(FileSystem& file_system, uint64_t byte_count);
+
+  // Applies DiskDevice::engine_opening_end_time to the running disk job.
+  static void record_engine_opening(FileSystem& file_system);
 
   // Returns the work done since the last call.
   DiskWork take_work() { return std::exchange(work_, {}); }

@@ -302,6 +302,23 @@ TEST_F(LateSnapshot, CopyThatStartsAfterThePlanIsFenced) {
   expect_durable_fence(*get_storage(2));
 }
 
+TEST_F(LateSnapshot, CopyThatOpensSlowlyBeforeThePlanKeepsItsCommits) {
+  ASSERT_NO_FATAL_FAILURE(restore_without({get_storage(2)}));
+  get_storage(2)->get_device().engine_opening_end_time = get_world().get_time() + 20s;
+  start_nodes({get_storage(2)});
+  const RecoverOutcome outcome =
+      cluster->run(run_recover_command(*cluster, {.is_data_loss_accepted = true}), 300s);
+  ASSERT_TRUE(outcome.status.is_ok()) << outcome.status.get_error().to_string();
+  EXPECT_EQ(read_key(), kLateValue);
+}
+
+TEST_F(LateSnapshot, CopyThatOpensSlowlyAfterThePlanIsFenced) {
+  ASSERT_NO_FATAL_FAILURE(restore_without({get_storage(2)}));
+  ASSERT_NO_FATAL_FAILURE(accept_plan());
+  get_storage(2)->get_device().engine_opening_end_time = get_world().get_time() + 5s;
+  expect_durable_fence(*get_storage(2));
+}
+
 TEST_F(LateSnapshot, LogThatStartsAfterThePlanIsFenced) {
   ASSERT_NO_FATAL_FAILURE(restore_without({get_log()}));
   cluster->add_machine({kLogOnly});

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "cluster/storage_opening.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::controller {
@@ -24,12 +25,20 @@ Error make_fork_error(const Address& node) {
 
 // A later version of a known timeline fences no node while a team is suspended, because `recover`
 // may need the copy or the log of that node. The node quarantines what the new history lacks.
+bool can_version_fence_node(const ClusterState& state) {
+  return !state.team_suspension.has_value() && state.find_accepted_plan() == nullptr;
+}
+
 IncarnationRelation compare_with_state(const NodeReport& report, const ClusterState& state) {
   HistoryPosition position = report.history_position;
-  if (state.team_suspension.has_value() || state.find_accepted_plan() != nullptr) {
-    position.point.version = position.point.timeline;
-  }
+  if (!can_version_fence_node(state)) position.point.version = position.point.timeline;
   return compare_with_history(position, state.history);
+}
+
+// Whether the node may move to the incarnation of `state` only if its unopened copy permits that.
+bool depends_on_unopened_copy(const NodeReport& report, const ClusterState& state) {
+  return is_opening_storage(report) && report.history_position.point.timeline != 0 &&
+         can_version_fence_node(state) && compare_with_state(report, state) == may_move;
 }
 
 }  // namespace
@@ -48,6 +57,12 @@ void HistoryGuard::add_handlers(rpc::Service& service) {
 Status HistoryGuard::check_node(const NodeReport& report) const {
   const ClusterState& state = context_.store.get_state();
   if (state.instance_id == 0) return {};
+  if (depends_on_unopened_copy(report, state)) {
+    CIRRUS_PROBE("a node must open its copy before it moves to another incarnation");
+    return make_error(ErrorCode::unavailable,
+                      "node {} must open its copy before it moves to incarnation {:016x}",
+                      report.node.address.to_string(), state.history.lineage.get_id());
+  }
   const auto is_excluded_by = [&](const ClusterState& value) {
     const IncarnationRelation relation = compare_with_state(report, value);
     return relation == must_fence || relation == unrelated || relation == must_wait;

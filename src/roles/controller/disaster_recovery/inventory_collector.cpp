@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "cluster/disaster_recovery/inventory_requests.h"
 #include "cluster/disaster_recovery/returned_logs.h"
 #include "cluster/disaster_recovery/stream_scanner.h"
+#include "cluster/storage_opening.h"
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/metadata_snapshot.h"
 #include "protocol/mutation.h"
@@ -113,12 +115,16 @@ class InventoryCollector {
   }
 
   Task<Status> collect_copies() {
+    if (const std::optional<Address> node = context_.registry.find_opening_node()) {
+      CIRRUS_PROBE("a plan waits for a node that opens its storage");
+      co_return Error{ErrorCode::unavailable, describe_opening_wait(*node)};
+    }
     inventory_.copies = list_storage_nodes(context_.registry);
     for (const auto& [node, copy] : inventory_.copies) {
       inventory_.applied_versions[node] =
           context_.registry.find_node(node)->report.storage->applied_version;
     }
-    return fetch_copy_descriptions(context_.transport, inventory_.copies, {});
+    co_return co_await fetch_copy_descriptions(context_.transport, inventory_.copies, {});
   }
 
   // Stands for the recovery version while the generation runs.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/storage_opening.h"
+
 namespace cirrus::controller {
 namespace {
 
@@ -25,6 +27,7 @@ std::vector<std::string> find_failed_availability_zones(const NodeRegistry& regi
   std::set<std::string_view> live_availability_zones;
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record) && !registry.is_relayed(record)) continue;
+    if (is_opening_storage(record.report)) continue;
     live_zones.insert(record.report.node.zone);
     live_availability_zones.insert(record.report.node.availability_zone);
   }

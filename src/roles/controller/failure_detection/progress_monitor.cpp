@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/backoff.h"
+#include "cluster/storage_opening.h"
 
 namespace cirrus::controller {
 namespace {
@@ -20,6 +21,8 @@ Duration convert_to_duration(Version version_count) {
 }  // namespace
 
 void ProgressMonitor::record_report(const NodeReport& report, Duration now, Duration interval) {
+  // A slow opening must not reset the count of a restart loop.
+  if (is_opening_storage(report)) return;
   if (!report.storage.has_value()) return remove_node(report.node.id);
   const StorageProgress& storage = *report.storage;
   MemberProgress& member =

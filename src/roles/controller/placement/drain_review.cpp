@@ -4,6 +4,7 @@
 
 #include "cluster/disaster_recovery/unused_data.h"
 #include "cluster/status/stop_conditions.h"
+#include "cluster/storage_opening.h"
 #include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
@@ -49,7 +50,8 @@ void record_unseen_logs_and_coordinators(const NodeRegistry& registry, ClusterSt
     }
   }
   for (const NodeInfo& node : nodes) {
-    if (registry.find_node(node.id) == nullptr) add_holder(node, state);
+    const NodeRecord* record = registry.find_node(node.id);
+    if (record == nullptr || is_opening_storage(record->report)) add_holder(node, state);
   }
 }
 
@@ -65,7 +67,8 @@ std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configurati
 
 void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
   std::vector<NodeInfo>& holders = state.unused_data_holders;
-  std::erase_if(holders, [&](const NodeInfo& node) { return registry.is_alive(node.id); });
+  std::erase_if(holders,
+                [&](const NodeInfo& node) { return registry.has_complete_report(node.id); });
   for (const auto& [id, record] : registry.get_records()) {
     if (has_unused_data(record.report, state.history)) add_holder(record.report.node, state);
   }
@@ -77,7 +80,7 @@ void record_absent_teams(const Metadata& metadata, const NodeRegistry& registry,
                          ClusterState& state) {
   if (!metadata.is_salvage_pending(state.history)) return;
   const auto has_live_copy = [&](const TeamMember& member) {
-    return member.is_ready && registry.is_alive(member.node.id);
+    return member.is_ready && registry.has_complete_report(member.node.id);
   };
   for (const auto& [id, team] : metadata.get_teams()) {
     if (std::ranges::any_of(team.members, has_live_copy)) continue;
@@ -97,7 +100,8 @@ void record_unseen_members(const Metadata& metadata, Version position, const Nod
   for (const auto& [id, team] : metadata.get_teams()) {
     for (const TeamMember& member : team.members) {
       const NodeId node = member.node.id;
-      if (!registry.is_alive(node) && !has_reported_kept_copy(node, registry, state.history)) {
+      if (!registry.has_complete_report(node) &&
+          !has_reported_kept_copy(node, registry, state.history)) {
         add_holder(member.node, state);
       }
     }

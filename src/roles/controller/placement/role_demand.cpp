@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/storage_opening.h"
+
 namespace cirrus::controller {
 namespace {
 
@@ -69,7 +71,7 @@ void RoleDemand::record_traffic(const RoleHealth& previous, const RoleHealth& ro
 // The time of a node with several roles counts for the first kind below that it has.
 void RoleDemand::record_cpu_time(const NodeReport& previous, const NodeReport& report) {
   // The threads of a storage engine would hide the event loop's share of the CPU time.
-  if (report.storage.has_value()) return;
+  if (report.storage.has_value() || is_opening_storage(report)) return;
   if (report.is_polling) {
     for (NodeDemand* demand : {&read_version_cpu_, &commit_cpu_, &resolver_cpu_, &log_cpu_}) {
       demand->record_unknown_work();

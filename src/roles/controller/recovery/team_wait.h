@@ -15,8 +15,8 @@ class TeamWait {
 
   Version get_recovery_version() const { return recovery_version_; }
 
-  // Until absent_team_wait has passed, fails with unavailable and a message that names what is
-  // missing.
+  // Fails with unavailable and a message that names what is missing: until absent_team_wait has
+  // passed, and for as long as all running members of a team are opening their copies.
   Status check_registrations() const;
 
  private:

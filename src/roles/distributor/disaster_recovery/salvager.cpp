@@ -4,6 +4,7 @@
 #include "cluster/disaster_recovery/inventory_requests.h"
 #include "cluster/disaster_recovery/salvage_former_copies.h"
 #include "cluster/disaster_recovery/stream_scanner.h"
+#include "cluster/storage_opening.h"
 #include "roles/distributor/disaster_recovery/salvage_planner.h"
 #include "roles/distributor/id_allocation.h"
 
@@ -40,7 +41,13 @@ Task<> Salvager::run_step(std::vector<NodeStatus> nodes) {
   if (!census_.have_registrations_settled()) co_return;
   std::vector<Address> running_nodes;
   for (const NodeStatus& node : nodes) {
-    if (node.is_alive) running_nodes.push_back(node.report.node.address);
+    if (!node.is_alive) continue;
+    // Its copy may prevent an accepted loss.
+    if (is_opening_storage(node.report)) {
+      report_wait(describe_opening_wait(node.report.node.address));
+      co_return;
+    }
+    running_nodes.push_back(node.report.node.address);
   }
   const Status status = co_await collect_inventory(std::move(running_nodes));
   if (!status.is_ok()) {
