@@ -445,6 +445,25 @@ TEST_P(LossForecastOfOneGroup, SalvageWaitsIfTheNewestCopiesFailAfterTheForecast
   expect_values_after_all_nodes_return("latest");
 }
 
+TEST_P(LossForecastOfOneGroup, PendingSalvageGivesNoReadVersion) {
+  // It knows the locations, and sees no version that the old log lacks.
+  Database& idle_database = cluster->open_database(cluster->get_client());
+  ASSERT_EQ(*cluster->run(read_key(idle_database, "default", "key")), "new");
+  lose_newest_copies_after_recovery();
+  ASSERT_TRUE(get_metadata().is_salvage_pending(cluster->inspect().view->state.history));
+
+  auto& transaction = cluster->get_client().emplace<Transaction>(idle_database);
+  const auto version =
+      cluster->get_world().start(cluster->get_client(), transaction.get_read_version());
+  const auto value =
+      cluster->get_world().start(cluster->get_client(), read_key(idle_database, "default", "key"));
+  run_for(20s);
+  EXPECT_FALSE(version.is_ready());
+  EXPECT_FALSE(value.is_ready());
+  expect_values_after_all_nodes_return("latest");
+  EXPECT_TRUE(version.is_ready());
+}
+
 TEST_P(LossForecastOfOneGroup, SecondPlanCannotEndBelowTheFirstWithoutALossId) {
   lose_newest_copies_after_recovery();
   generation = cluster->inspect().view->get_generation();
