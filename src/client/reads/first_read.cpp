@@ -58,14 +58,21 @@ Task<bool> validate_reply(Attempt& attempt, const Validation& validation,
 }
 
 // Both overloads return nothing unless the result holds at the read version.
+//
+// A read has half the hops of its validation, so it gains nothing by leaving before that. The reads
+// of one delayed batch leave together, and share one packet and one wake-up for each storage node.
 Task<std::optional<GetRangeReply>> speculate(Attempt& attempt, ShardTarget target,
                                              GetRangeRequest& request) {
   const KeyRangeView range{target.begin, target.end};
-  request.context = make_speculative_context(attempt.get_context(), *attempt.get_tenant(), range);
   const std::optional<Validation> validation = attempt.request_validation(range, false);
   if (!validation.has_value()) co_return std::nullopt;
+  DatabaseContext& database = attempt.get_context();
+  if (database.read_versions.is_batch_delayed()) {
+    co_await database.read_versions.wait_until_batch_is_sent();
+  }
+  request.context = make_speculative_context(database, *attempt.get_tenant(), range);
   Result<GetRangeReply> page =
-      co_await attempt.get_context().storage.read_shard(*attempt.get_tenant(), target, request);
+      co_await database.storage.read_shard(*attempt.get_tenant(), target, request);
   const bool is_hit = co_await validate_reply(attempt, *validation, page);
   co_return is_hit ? std::optional(*std::move(page)) : std::nullopt;
 }
@@ -78,10 +85,13 @@ Task<std::optional<GetValueReply>> speculate(Attempt& attempt, ShardTarget targe
       database.hot_values.find_value(tenant.id, request.key, database.runtime.get_time());
   const bool is_cached = cached.has_value();
   const Bytes end_key = get_key_after(request.key);
-  request.context = make_speculative_context(database, tenant, {request.key, end_key});
   const std::optional<Validation> validation =
       attempt.request_validation({request.key, end_key}, is_cached);
   if (!validation.has_value()) co_return std::nullopt;
+  if (database.read_versions.is_batch_delayed()) {
+    co_await database.read_versions.wait_until_batch_is_sent();
+  }
+  request.context = make_speculative_context(database, tenant, {request.key, end_key});
   Result<GetValueReply> reply = std::move(cached).value_or(GetValueReply{});
   if (!is_cached) reply = co_await database.storage.read_shard(tenant, target, request);
   const bool is_hit = co_await validate_reply(attempt, *validation, reply);

@@ -71,6 +71,7 @@ Task<> ReadVersionBatcher::send_batch() {
   sent_transaction_count_ += transaction_count;
   ++sent_batch_count_;
   is_unsent_batch_urgent_ = false;
+  batch_sent_.notify_all();
   ReadVersionRequest request = std::exchange(request_, {.transaction_count = 0});
   const Batch batch = *std::exchange(unsent_batch_, std::nullopt);
   Result<ReadVersionReply> reply = co_await proxies_.call_until_answered(std::move(request));

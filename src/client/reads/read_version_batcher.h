@@ -45,6 +45,10 @@ class ReadVersionBatcher {
 
   // Adds `read` to the batch that has not been sent yet. Returns nothing if it exceeds a limit.
   std::optional<Validation> request_validation(const FirstRead& read);
+  // Whether that batch waits for the answer to an earlier one.
+  bool is_batch_delayed() const { return unsent_batch_.has_value() && !can_send_batch(); }
+  // Resumes in the turn that sends that batch, before its sockets are flushed.
+  Suspension wait_until_batch_is_sent() { return batch_sent_.wait(); }
   void count_first_read(bool is_hit) { ++(is_hit ? request_.hit_count : request_.miss_count); }
 
   // Fails with history_diverged if the cluster has lost a version that this client has seen.
@@ -82,6 +86,7 @@ class ReadVersionBatcher {
   uint32_t sent_transaction_count_ = 0;  // At least one for each batch in flight.
   bool is_unsent_batch_urgent_ = false;
   Condition can_send_;
+  Condition batch_sent_;
   TaskGroup tasks_;
 };
 

@@ -180,6 +180,28 @@ TEST_F(FirstReads, AreExactAtAVersionOfTheApplicationAndAfterAConflict) {
   EXPECT_EQ(speculative_count, 0);
 }
 
+TEST_F(FirstReads, LeaveTogetherWithTheirDelayedReadVersionBatch) {
+  constexpr int kTransactionCount = 40;
+  constexpr int kUndelayedCount = 6;
+  network_.delay_traffic(cluster_.get_client(), cluster_.find_role(RoleKind::read_version_proxy),
+                         20ms);
+  std::deque<Transaction> transactions;
+  std::deque<Bytes> keys;
+  std::vector<Future<Result<std::optional<Bytes>>>> values;
+  for (int index = 0; index < kTransactionCount; ++index) {
+    const Bytes& key = keys.emplace_back(std::to_string(index));
+    values.push_back(start_task(transactions.emplace_back(database_).get(key)));
+    world_.run_for(400us);
+  }
+  EXPECT_EQ(speculative_count, kUndelayedCount);
+  // The delayed batch leaves after 20 ms, and is answered after 40.
+  world_.run_for(20ms);
+  EXPECT_EQ(speculative_count, kTransactionCount);
+  EXPECT_FALSE(values.back().is_ready());
+  for (const auto& value : values) EXPECT_EQ(wait_for_outcome(value), "ok");
+  EXPECT_EQ(exact_count, 0);
+}
+
 TEST_F(FirstReads, BecomeRareWhileTheyMiss) {
   delay_streams();
   for (int index = 0; index < 200; ++index) {
