@@ -14,7 +14,6 @@ namespace {
 
 // A sync takes 1/4 to 4/4 of this, plus the start latency: 1.4 ms on average.
 constexpr Duration kMaxSyncLatency = 2100us;
-constexpr Duration kFaultWarmupDuration = 500ms;
 
 struct Arguments {
   uint64_t seed = 1;
@@ -35,6 +34,7 @@ struct Arguments {
   double mean_stall_milliseconds = 33;
   std::string stalled_role = "all";
   double proxy_delay_milliseconds = 0;
+  double fault_warmup_seconds = 0.5;
 };
 
 // Maps "<role>.<metric>" to its sum over some nodes.
@@ -137,8 +137,8 @@ int run_benchmark(const Arguments& arguments) {
   for (Process* process : find_stalled_processes(cluster, arguments.stalled_role)) {
     injector.schedule_stall(*process);
   }
+  world.run_for(from_seconds(arguments.fault_warmup_seconds));
   const auto generation_id = cluster.inspect().view->state.generations.back().id;
-  world.run_for(kFaultWarmupDuration);
 
   MetricSums earlier_sums = cluster.run(sum_metrics(cluster.get_transport(), measured_nodes));
   const traffic::LoadStatistics earlier_statistics = run.get_statistics();
@@ -235,6 +235,10 @@ int main(int argument_count, char** argument_values) {
       .add_option("--proxy-delay-ms", arguments.proxy_delay_milliseconds,
                   "Added to all that the last commit proxy sends")
       ->check(CLI::Range(0.0, 1000.0));
+  application
+      .add_option("--fault-warmup-seconds", arguments.fault_warmup_seconds,
+                  "From the start of the stalls and the delay to the measurement")
+      ->check(CLI::Range(0.1, 600.0));
   CLI11_PARSE(application, argument_count, argument_values);
   return cirrus::simulator::run_benchmark(arguments);
 }
