@@ -70,3 +70,24 @@ resolves no difference. The cause of the first loss was not isolated.
 
 `ShortVersionWait.ReadRelocatesAfterEveryKnownReplicaLags` expected a read from lagging replicas to fail. It now succeeds
 correctly if the key is unchanged, so the test writes the key first and also checks the value.
+
+## Reads that leave with their batch
+
+At 250,000/s in memory, 0.3.0 served fewer transactions for each core than the baseline. The whole difference was in the storage nodes' event loops: 15 µs for each transaction
+against 7.5 to 10.4, with three times the wake-ups. The baseline's reads had waited for their read version, and so had left in bursts. First reads left one by one, although their
+read version requests still waited for the client's limit of two in flight. A first read now waits for the sending of its request, whose answer takes twice its hops anyway.
+
+`local start -- --memory 4GiB` and `bench --rate 250000 --processes 8 --warmup 6 --duration 12`, alternately on an idle 32-core machine. Each run had a new cluster.
+
+| Servers and client | Transactions/s for each server core | Storage event loops (µs) | For each client core | Read-only p50 (ms) | Writing p99 (ms) |
+|---|---|---|---|---|---|
+| 6f39b84 | 41,725; 71,875; 59,105 | 10.4; 7.5; 8.3 | 58,000-65,000 | 2.7-2.9 | 21; 10; 17 |
+| 0.3.0 | 43,101; 43,695; 40,139 | 14.9; 15.0; 15.1 | 37,000-38,000 | 2.3-2.4 | 11; 14; 121 |
+| e39623ae | 40,910; 47,923; 45,902 | 15.3; 12.7; 14.6 | 38,000-41,000 | 2.3-2.6 | 37; **778**; 11 |
+| With this change | 63,779; 62,889; 59,837 | 8.0; 8.1; 8.3 | 46,000-48,000 | 2.2-2.3 | 11; 12; 13 |
+| e39623ae, `libfdb_c.so` | 34,943; 40,158*; 40,546 | 15.6; 13.5; 14.9 | 23,000-25,000 | 2.4-2.7 | 108; **2,392**; 82 |
+| With this change, `libfdb_c.so` | 52,559; 50,236; 42,767* | 9.1; 9.4; 10.1 | 27,000-29,000 | 2.4-2.8 | **713**; 13; **983** |
+
+The library's runs followed the native client's on the same cluster, and include more writes of the engine. Those marked * completed only 212,000 and 223,000/s. The bold stalls occur with and without the change, and
+their cause was not found; all 18 nodes share one disk. A read that needs the disk for longer than half a read version now ends later, by at most the wait of its batch. A client with fewer than six transactions
+in flight never waits, so the fleet's light clients gain nothing.
