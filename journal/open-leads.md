@@ -49,8 +49,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | Area | Lead |
 |---|---|
 | Backup | A time within seconds of a failure often has no time sample, so `restore --time` refuses it (17 of 42 such times). See `review-of-backups.md`. No seed restores to a time. |
-| | If the manager moves while the store is down, `backup status` lists no window and a null lag, and the lag metric is absent, so only the alert of 15 minutes can fire (status seen). |
-| | `error` was still null 14 s after a pause of the store, with a lag of 15 s (seen). An export to another tenant's URL names that tenant only by its id (seen). |
+| | An export to another tenant's URL names that tenant only by its id (seen). |
 | Recovery | `recovery-plan.md` has the limits of the plan. |
 | | An old disk that lacks a log, with a restart of all nodes, needs `recover` although every node is present (seen; nothing was lost). |
 | | Revoked servers at most coordinators' addresses win a dispute about revocations. A node logs `connection_refused` for every attempt of a peer: 76 lines a second beside two nodes of 0.3.0 (seen). |

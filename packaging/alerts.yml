@@ -128,7 +128,7 @@ groups:
           summary: New commits are not restorable. `cirruskv backup status` shows the cause.
 
       - alert: CirrusKVBackupHasNoWindow
-        # A manager that cannot read its store does not know the lag.
+        # There is no lag until the first snapshot pass has completed.
         expr: max(cirruskv_backup_window_open) == 0
         for: 15m
         labels: { severity: warning }

@@ -39,12 +39,12 @@ Json convert_window(const RestorableWindow& window) {
 }
 
 // The bounds at the top level are those of the last window.
-Json convert_windows(const std::vector<RestorableWindow>& windows, Duration lag) {
+Json convert_windows(const std::vector<RestorableWindow>& windows, std::optional<Duration> lag) {
   Json result = convert_window(windows.empty() ? RestorableWindow{} : windows.back());
-  result["lag_seconds"] = to_seconds(lag);
   for (Json& value : result) {
     if (windows.empty()) value = nullptr;
   }
+  result["lag_seconds"] = lag.has_value() ? Json(to_seconds(*lag)) : Json();
   result["windows"] = Json::array();
   for (const RestorableWindow& window : windows)
     result["windows"].push_back(convert_window(window));
@@ -61,6 +61,16 @@ void print_windows(const std::vector<RestorableWindow>& windows) {
   for (const RestorableWindow& window : windows) {
     fmt::print("Restorable: {}\n", backup::describe_window(window));
   }
+}
+
+// A manager that has not read the store reports no window, and a lower bound of the lag.
+bool are_windows_unknown(const BackupProgress& progress) {
+  return progress.windows.empty() && progress.lag.has_value();
+}
+
+void print_windows(const BackupProgress& progress) {
+  if (!are_windows_unknown(progress)) return print_windows(progress.windows);
+  fmt::print("Restorable: unknown, because the store has not answered\n");
 }
 
 std::string describe_snapshot(const BackupProgress& progress) {
@@ -127,14 +137,14 @@ Task<Status> stop_backup(BackupClient client, const BackupCommandOptions& /*opti
   const Status stopped = co_await run_with_command_timeout(client.stop_backup());
   CIRRUS_CO_RETURN_IF_ERROR(stopped);
   fmt::print("The backup to {} has stopped.\n", configuration->get_url());
-  print_windows(status->progress.windows);
+  print_windows(status->progress);
   co_return Status();
 }
 
 Json convert_status(const BackupStatus& status) {
   const std::optional<BackupConfiguration>& configuration = status.configuration;
   const BackupProgress& progress = status.progress;
-  Json result = convert_windows(progress.windows, progress.lag.value_or(0s));
+  Json result = convert_windows(progress.windows, progress.lag);
   result["running"] = configuration.has_value();
   result["url"] = configuration ? Json(configuration->get_url()) : Json();
   result["encrypted"] =
@@ -155,8 +165,11 @@ Task<Status> print_status(BackupClient client, const BackupCommandOptions& optio
   } else if (const std::optional<BackupConfiguration>& configuration = status->configuration) {
     fmt::print("Destination: {}\nRetention: {} s\n", configuration->get_url(),
                configuration->retention / 1s);
-    print_windows(progress.windows);
-    if (progress.lag.has_value()) fmt::print("Lag: {:.1f} s\n", to_seconds(*progress.lag));
+    print_windows(progress);
+    if (progress.lag.has_value()) {
+      fmt::print("Lag: {}{:.1f} s\n", are_windows_unknown(progress) ? "at least " : "",
+                 to_seconds(*progress.lag));
+    }
     if (progress.snapshot_bytes.has_value()) {
       fmt::print("{}\n", describe_snapshot(progress));
     } else if (progress.error.has_value()) {
@@ -188,8 +201,9 @@ Task<Status> verify_backup(Runtime& runtime, const BackupCommandOptions& options
 
   const std::vector<RestorableWindow>& windows = report.windows;
   if (options.is_json) {
-    const Duration lag = windows.empty() ? 0s : start_time - windows.back().latest_time;
-    Json result = convert_windows(windows, std::max<Duration>(lag, 0s));
+    std::optional<Duration> lag;
+    if (!windows.empty()) lag = std::max<Duration>(start_time - windows.back().latest_time, 0s);
+    Json result = convert_windows(windows, lag);
     result["object_count"] = report.object_count;
     result["data_bytes"] = report.byte_count;
     result["problem_count"] = report.problem_count;

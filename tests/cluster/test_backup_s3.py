@@ -174,6 +174,21 @@ def test_commits_continue_while_the_server_hangs_and_the_backup_heals(small_clus
     check_restore(small_cluster, tenant, url, sorted(tenant.commits)[commit_count // 2])
 
 
+def test_restart_while_the_server_hangs_reports_a_lower_bound_of_the_lag(small_cluster, proxy, url):
+    small_cluster.run("backup", "start", url)
+    is_released = threading.Event()
+    proxy.intercept = lambda request: is_released.wait() and None
+    try:
+        small_cluster.kill_nodes(*small_cluster.get_node_names())
+        small_cluster.start()
+        wait_until(lambda: get_backup_status(small_cluster)["lag_seconds"] > 1, "a lag")
+        output = small_cluster.run("backup", "status").stdout
+        assert "Restorable: unknown" in output and "Lag: at least" in output
+    finally:
+        is_released.set()
+    wait_until(lambda: get_backup_status(small_cluster)["windows"], "the windows")
+
+
 def test_killed_restore_continues_when_it_is_repeated(small_cluster, proxy, url):
     tenant = ModeledTenant(small_cluster, "shop")
     write_large_rows(small_cluster, "shop", 400)

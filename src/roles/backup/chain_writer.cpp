@@ -177,6 +177,7 @@ Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
   const Status status = co_await repository_.write_manifest(manifest);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   context_.manifest = std::move(manifest);
+  context_.progress_time = context_.role.runtime.get_time();
   context_.chain_error.reset();
 
   const std::optional<RunningPass>& pass = context_.get_manifest().state.running_pass;

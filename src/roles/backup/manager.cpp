@@ -37,14 +37,27 @@ Task<Error> Manager::run_session() {
   Result<std::optional<Manifest>> manifest = co_await repository->read_newest_manifest();
   CIRRUS_CO_RETURN_IF_ERROR(manifest);
   context_.manifest = *std::move(manifest);
+  has_read_store_ = true;
   ChainWriter writer(context_, *repository);
   co_return co_await writer.write_manifests();
 }
 
 BackupProgress Manager::get_progress() const {
+  // A request to a store that hangs fails only after its retries, so the wait itself is reported.
+  constexpr Duration kMaxManifestDelay = 5s;
+  const Duration stall_duration = context_.role.runtime.get_time() - context_.progress_time;
   BackupProgress progress{.error = context_.chain_error};
   if (!progress.error.has_value()) progress.error = context_.snapshot_error;
   if (!progress.error.has_value()) progress.error = context_.retention_error;
+  if (!progress.error.has_value() &&
+      stall_duration > context_.options.manifest_interval + kMaxManifestDelay) {
+    progress.error = make_error(ErrorCode::timed_out,
+                                "no manifest has been written for {:.0f} s, because the store or "
+                                "the cluster is slow or does not answer",
+                                to_seconds(stall_duration));
+  }
+  // The windows are unknown. The lag is at least the age of this manager, so its alert can fire.
+  if (!has_read_store_) progress.lag = stall_duration;
   if (!context_.manifest.has_value()) return progress;
 
   ChainState state = context_.manifest->state;

@@ -21,6 +21,7 @@ class Manager final : public Role {
   Task<Error> run_session();
 
   ManagerContext context_;
+  bool has_read_store_ = false;
   TaskGroup tasks_;
 };
 

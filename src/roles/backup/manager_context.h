@@ -16,6 +16,8 @@ struct ManagerContext {
 
   // The newest manifest that is known to be durable.
   std::optional<Manifest> manifest;
+  // When this manager started, or last wrote a manifest.
+  Instant progress_time = role.runtime.get_time();
   // The last failure of each kind of work, until that succeeds again.
   std::optional<Error> chain_error;
   std::optional<Error> snapshot_error;

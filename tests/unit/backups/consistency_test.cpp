@@ -108,7 +108,9 @@ TEST_F(BackupConsistency, OneWindowSpansTheLossOfEachRoleAndAPowerLoss) {
     Process& node = cluster->find_role(role);
     node.crash();
     run_for(4s);
-    EXPECT_LT(get_status().progress.lag.value(), 5s) << get_role_name(role);
+    const BackupProgress current = get_status().progress;
+    EXPECT_EQ(current.windows.size(), 1) << get_role_name(role);
+    EXPECT_LT(current.lag.value(), 5s) << get_role_name(role);
     node.restart();
   }
   for (Process* node : cluster->get_nodes()) node->lose_power();

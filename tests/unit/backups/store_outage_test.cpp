@@ -36,6 +36,39 @@ TEST_F(BackupOutage, TheLogsRetainTheCommitsOfAnOutageWithinTheLimit) {
   check_window(window);
 }
 
+TEST_F(BackupOutage, AStalledBackupReportsAnErrorBeforeItsRequestFails) {
+  start_cluster();
+  start_backup();
+  // An unresponsive simulated store fails each request after 5 s, but a slow one fails none.
+  get_store().get_faults().max_latency = 200s;
+  run_for(3s);
+  EXPECT_FALSE(get_status().progress.error.has_value());
+  run_for(4s);
+  EXPECT_TRUE(get_status().progress.error.value().message.starts_with("no manifest"));
+
+  get_store().get_faults() = {};
+  run_for(200s);
+  wait_for_current_window();
+  EXPECT_FALSE(get_status().progress.error.has_value());
+}
+
+TEST_F(BackupOutage, AManagerThatCannotReadTheStoreReportsALowerBoundOfTheLag) {
+  start_cluster();
+  start_backup();
+  get_store().get_faults().is_unresponsive = true;
+  cluster->find_role(RoleKind::backup).crash();
+  run_for(30s);
+  const BackupProgress stalled = get_status().progress;
+  EXPECT_TRUE(stalled.windows.empty());
+  EXPECT_GT(stalled.lag.value(), 20s);
+  EXPECT_LT(stalled.lag.value(), 31s);
+  EXPECT_TRUE(stalled.error.has_value());
+
+  get_store().get_faults() = {};
+  wait_for_current_window();
+  EXPECT_LT(get_status().progress.lag.value(), 5s);
+}
+
 TEST_F(BackupOutage, ADeadStoreNeitherFillsALogNorSlowsACommit) {
   options.roles.log->cache_bytes = 256 * kKibibyte;
   start_cluster();
