@@ -5,6 +5,7 @@
 #include "cli/literal_arguments.h"
 #include "client/connection/revocation_follower.h"
 #include "object_stores/threaded_object_store.h"
+#include "protocol/cluster_file_updater.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::cli {
@@ -14,6 +15,16 @@ namespace {
 std::string read_environment_variable(const char* name) {
   const char* value = std::getenv(name);
   return value != nullptr ? value : "";
+}
+
+// The incarnation is not recorded: an operator's commands must still reach a restored cluster.
+ControllerDiscovery::ChangeCallback make_coordinator_writer(const std::string& path,
+                                                            const ClusterFile& content) {
+  const auto updater = std::make_shared<ClusterFileUpdater>(path, content);
+  return [updater, incarnation = content.incarnation](ClusterFile changed) {
+    changed.incarnation = incarnation;
+    updater->write_content_if_permitted(changed);
+  };
 }
 
 }  // namespace
@@ -38,6 +49,8 @@ Result<ConnectionSettings> load_connection_settings(const ConnectionOptions& opt
   Result<ClusterFile> cluster_file = read_cluster_file(options.cluster_file_path);
   CIRRUS_RETURN_IF_ERROR(cluster_file);
   ConnectionSettings settings{.cluster_file = *std::move(cluster_file)};
+  settings.on_cluster_file_change =
+      make_coordinator_writer(options.cluster_file_path, settings.cluster_file);
   settings.transport.cluster_id = settings.cluster_file.cluster_id;
   settings.transport.requires_current_servers = options.requires_current_servers;
   if (options.credential_path.empty()) return settings;
@@ -59,6 +72,16 @@ Status write_forced_cluster_file(const std::string& path, const ClusterFile& clu
   return {};
 }
 
+Task<ClusterStatus> fetch_status(ClusterSession& session, StatusOptions options) {
+  ClusterStatus status = co_await fetch_cluster_status(
+      session.transport, session.discovery.get_cluster_file(), std::move(options));
+  // During an outage the view may be that of a superseded or restored node.
+  if (status.is_available && status.view.has_value()) {
+    session.discovery.update_coordinators(status.view->state.get_coordinator_addresses());
+  }
+  co_return status;
+}
+
 Status run_with_cluster(const ConnectionOptions& options, const SessionFunction& function) {
   const Result<ConnectionSettings> settings = load_connection_settings(options);
   CIRRUS_RETURN_IF_ERROR(settings);
@@ -67,7 +90,8 @@ Status run_with_cluster(const ConnectionOptions& options, const SessionFunction&
   runtime.set_minimum_severity(Severity::error);
   rpc::Transport transport(runtime, settings->transport);
   runtime.run(client::fetch_initial_revocations(transport, settings->cluster_file.coordinators));
-  ControllerDiscovery discovery(transport, settings->cluster_file);
+  ControllerDiscovery discovery(transport, settings->cluster_file,
+                                settings->on_cluster_file_change);
   ClusterSession session{runtime, transport, discovery, *settings};
   return runtime.run(function(session));
 }

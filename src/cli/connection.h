@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cluster/register/controller_discovery.h"
+#include "cluster/status/cluster_status.h"
 #include "protocol/cluster_file.h"
 #include "rpc/transport.h"
 
@@ -28,6 +29,9 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options);
 struct ConnectionSettings {
   ClusterFile cluster_file;
   rpc::TransportOptions transport;
+  // Writes new coordinators to the operator's cluster file, which would otherwise stop working once
+  // the machines that it names have been replaced.
+  ControllerDiscovery::ChangeCallback on_cluster_file_change;
 };
 
 // Reads the files that `options` names. For commands that run event loops of their own.
@@ -42,6 +46,9 @@ struct ClusterSession {
   ControllerDiscovery& discovery;
   const ConnectionSettings& settings;
 };
+
+// Also follows a change of the coordinators.
+Task<ClusterStatus> fetch_status(ClusterSession& session, StatusOptions options = {});
 
 using SessionFunction = std::function<Task<Status>(ClusterSession&)>;
 

@@ -11,7 +11,8 @@ inline Task<Status> run_with_database(ClusterSession& session,
                                       std::function<Task<Status>(Database&)> action) {
   constexpr Duration kConnectTimeout = 10s;
   Database database(session.runtime, session.settings.cluster_file,
-                    {.transport = session.settings.transport});
+                    {.transport = session.settings.transport,
+                     .on_cluster_file_change = session.settings.on_cluster_file_change});
   const Status connected = co_await database.wait_until_connected(kConnectTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(connected);
   co_return co_await action(database);

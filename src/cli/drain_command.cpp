@@ -48,14 +48,6 @@ Result<std::vector<NodeInfo>> resolve_targets(const ClusterStatus& status,
   return select_target_nodes(status, targets);
 }
 
-Task<ClusterStatus> fetch_status(ClusterSession& session) {
-  ClusterStatus status =
-      co_await fetch_cluster_status(session.transport, session.discovery.get_cluster_file());
-  if (status.view)
-    session.discovery.update_coordinators(status.view->state.get_coordinator_addresses());
-  co_return status;
-}
-
 Task<Result<std::vector<NodeInfo>>> find_nodes(ClusterSession& session, const DrainTargets& targets,
                                                bool is_undo) {
   const Instant deadline = session.runtime.get_time() + kControllerCallTimeout;

@@ -10,15 +10,10 @@
 #include "cli/literal_arguments.h"
 #include "cli/number_validation.h"
 #include "cli/standard_output.h"
+#include "cli/usage_errors.h"
 #include "runtime/real/fatal_signals.h"
 
 namespace {
-
-// CLI11 reports a misspelled subcommand as a missing one, so the message lists the subcommands.
-std::string format_usage_error(const CLI::App* application, const CLI::Error& error) {
-  if (error.get_name() != "RequiredError") return CLI::FailureMessage::simple(application, error);
-  return fmt::format("{}\n\n{}", error.what(), application->help());
-}
 
 // Prints the errors of the command and of its output, and returns the exit status.
 int report_result(const cirrus::Status& command_status) {
@@ -63,7 +58,7 @@ int main(int argument_count, char** arguments) {
                        "cirruskv");
   application.set_version_flag("--version",
                                fmt::format("cirruskv {}", cirrus::get_software_version()));
-  application.failure_message(format_usage_error);
+  application.failure_message(cirrus::cli::format_usage_error);
 
   cirrus::cli::Action action;
   cirrus::cli::CommandSet commands(application, action);

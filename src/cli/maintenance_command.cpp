@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/controller_call.h"
+#include "cli/duration_option.h"
 #include "cluster/status/stop_conditions.h"
 
 namespace cirrus::cli {
@@ -17,8 +18,7 @@ struct MaintenanceOptions {
 // The controller decides, but only an outside observer can tell that clients get read versions.
 Task<Result<Maintenance>> propose_maintenance(ClusterSession& session, Maintenance maintenance,
                                               Version span) {
-  const ClusterStatus status =
-      co_await fetch_cluster_status(session.transport, session.discovery.get_cluster_file());
+  const ClusterStatus status = co_await fetch_status(session);
   if (status.refusal.has_value()) co_return *status.refusal;
   const Maintenance current =
       status.view ? status.view->state.configuration.maintenance : Maintenance();
@@ -67,8 +67,10 @@ void add_maintenance_command(CommandSet& commands) {
   action.add_option("--availability-zone", options->target.availability_zone,
                     "The same for all zones of this availability zone");
   action.add_flag("--end", options->should_end, "End the maintenance now");
-  command.add_option("--duration", options->duration_seconds, "Seconds until it ends by itself")
-      ->check(CLI::Range(int64_t{1}, kMaxMaintenanceSeconds));
+  add_duration_option(
+      command, "--duration", options->duration_seconds,
+      "Until it ends by itself, such as 900 or 15m (default); at most 1h",
+      {.maximum = std::chrono::seconds(kMaxMaintenanceSeconds), .requires_unit = false});
 }
 
 }  // namespace cirrus::cli

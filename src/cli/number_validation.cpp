@@ -19,6 +19,11 @@ CLI::Validator make_integer_validator(bool allows_unit) {
     const bool is_unit_valid =
         allows_unit ? CLI::detail::isalpha(CLI::detail::trim_copy(unit)) : *unit == '\0';
     if (error != std::errc() || !is_unit_valid) {
+      if (allows_unit) {
+        return fmt::format(
+            "'{}' is not an unsigned 64-bit integer with an optional unit, such as 1500MB or 2GiB",
+            text);
+      }
       return fmt::format("'{}' is not an integer from {} to {}", text,
                          std::numeric_limits<Integer>::min(), std::numeric_limits<Integer>::max());
     }
@@ -29,11 +34,12 @@ CLI::Validator make_integer_validator(bool allows_unit) {
 }
 
 std::string check_finite(const std::string& text) {
-  if (text.find_first_of("xX") != std::string::npos) {
-    return fmt::format("'{}' is not a decimal number", text);
+  char* end = nullptr;
+  const double number = std::strtod(text.c_str(), &end);
+  if (text.empty() || *end != '\0' || text.find_first_of("xX") != std::string::npos) {
+    return fmt::format("'{}' is not a decimal number without a unit", text);
   }
-  const bool is_finite = !text.empty() && std::isfinite(std::strtod(text.c_str(), nullptr));
-  return is_finite ? "" : fmt::format("'{}' is not a finite number", text);
+  return std::isfinite(number) ? "" : fmt::format("'{}' is not a finite number", text);
 }
 
 }  // namespace
@@ -48,7 +54,7 @@ void add_number_validation(CLI::App& command) {
     } else if (type_name.starts_with("INT")) {
       option->transform(make_integer_validator<int64_t>(false));
     } else if (type_name.starts_with("FLOAT")) {
-      option->check(check_finite);
+      option->transform(CLI::Validator(check_finite, ""));
     }
   }
   for (CLI::App* subcommand : command.get_subcommands([](CLI::App*) { return true; })) {

@@ -136,7 +136,9 @@ Status run_shell(const ShellOptions& options) {
   RealRuntime runtime;
   runtime.set_minimum_severity(Severity::error);
   Database database(runtime, settings->cluster_file,
-                    {.transport = settings->transport, .default_tenant_name = *tenant_name});
+                    {.transport = settings->transport,
+                     .default_tenant_name = *tenant_name,
+                     .on_cluster_file_change = settings->on_cluster_file_change});
   database.get_options().reload_cluster_file = [&options] {
     return read_cluster_file(options.connection.cluster_file_path);
   };

@@ -19,12 +19,10 @@ struct StatusCommandOptions {
 };
 
 Task<Status> print_status(ClusterSession& session, const StatusCommandOptions& options) {
-  ClusterFile cluster_file = session.settings.cluster_file;
   StatusOptions status_options{.include_metrics = options.is_json, .include_largest_tenants = true};
   const bool should_clear = options.is_watching && !options.is_json && isatty(STDOUT_FILENO) != 0;
   for (;;) {
-    const ClusterStatus status =
-        co_await fetch_cluster_status(session.transport, cluster_file, status_options);
+    const ClusterStatus status = co_await fetch_status(session, status_options);
     if (status.refusal && status.nodes.empty()) {
       co_return make_error(status.refusal->code, "status needs an administrator credential: {}",
                            status.refusal->message);
@@ -37,7 +35,6 @@ Task<Status> print_status(ClusterSession& session, const StatusCommandOptions& o
       co_return make_error(ErrorCode::unavailable, "no node answers; check {} and the servers",
                            options.connection.cluster_file_path);
     }
-    if (status.view) cluster_file.coordinators = status.view->state.get_coordinator_addresses();
     if (status.controller) {
       status_options.known_addresses.clear();
       for (const ObservedNode& node : status.nodes) {

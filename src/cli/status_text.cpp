@@ -35,9 +35,18 @@ std::string format_quantity(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string format_tolerance(const FaultTolerance& tolerance) {
+bool has_availability_zones(const ClusterStatus& status) {
+  return std::ranges::any_of(status.nodes, [](const ObservedNode& node) {
+    return !node.report.node.availability_zone.empty();
+  });
+}
+
+std::string format_tolerance(const ClusterStatus& status, const FaultTolerance& tolerance) {
+  if (tolerance.zone_count == 0) return "no zone; a failure may stop transactions";
   std::string text = format_quantity(tolerance.zone_count, "zone");
-  if (tolerance.availability_zone_count == 0) return text + ", but no availability zone";
+  if (tolerance.availability_zone_count == 0) {
+    return has_availability_zones(status) ? text + ", but no availability zone" : text;
+  }
   if (tolerance.availability_zone_count > 1 || tolerance.further_zone_count == 0) {
     text += ", or " + format_quantity(tolerance.availability_zone_count, "availability zone");
   }
@@ -95,7 +104,7 @@ std::string format_summary(const ClusterStatus& status) {
     }
   }
   if (status.fault_tolerance) {
-    text += fmt::format("May fail    {}\n", format_tolerance(*status.fault_tolerance));
+    text += fmt::format("May fail    {}\n", format_tolerance(status, *status.fault_tolerance));
   }
   text += format_conversions(status);
   if (!status.controller) return text;

@@ -55,7 +55,10 @@ Task<Status> create_tenants(Database& database, const TenantOptions& options) {
 Task<Status> delete_tenants(Database& database, const TenantOptions& options) {
   BackupClient client(database);
   if (options.is_forced) co_return co_await client.purge_tenants(options.names);
-  co_return co_await database.change_tenants({.deleted_names = options.names});
+  const Status status = co_await database.change_tenants({.deleted_names = options.names});
+  if (!status.has_error(ErrorCode::tenant_not_empty)) co_return status;
+  co_return make_error(ErrorCode::tenant_not_empty, "{}, or pass --force to delete them too",
+                       status.get_error().message);
 }
 
 template <bool kIsReadOnly>

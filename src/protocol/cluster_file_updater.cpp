@@ -1,5 +1,7 @@
 #include "protocol/cluster_file_updater.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 namespace cirrus {
@@ -33,6 +35,11 @@ Status ClusterFileUpdater::write_file() const {
   }
   if (stored.is_ok() && stored->to_string() == content_.to_string()) return {};
   return are_coordinators_new_ ? write_cluster_file(path_, content_) : Status();
+}
+
+void ClusterFileUpdater::write_content_if_permitted(const ClusterFile& content) {
+  record_content(content);
+  if (access(path_.c_str(), W_OK) == 0) std::ignore = write_file();
 }
 
 }  // namespace cirrus

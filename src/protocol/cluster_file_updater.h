@@ -16,6 +16,9 @@ class ClusterFileUpdater {
   // Blocks. Fails with wrong_cluster if the file has another id, or no recorded coordinator.
   Status write_file() const;
 
+  // Blocks. For clients, which follow `content` even if their file cannot be written.
+  void write_content_if_permitted(const ClusterFile& content);
+
  private:
   std::string path_;
   ClusterFile content_;

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "rpc/connection_limiter.h"
+#include "rpc/tls/credential.h"
 #include "rpc/tls/handshake_records.h"
 #include "rpc/wire_compatibility.h"
 #include "runtime/combinators.h"
@@ -238,8 +239,10 @@ Status ServerChannel::deliver_request(const Frame& frame) {
                       service_id, message_type);
   }
   if (principal_.access < handler->second.access) {
-    return make_error(ErrorCode::permission_denied, "the credential may not send message {:x}",
-                      message_type);
+    return make_error(ErrorCode::permission_denied,
+                      "the request needs the scope {}, but the credential has the scope {}",
+                      get_scope_name({.access = handler->second.access}),
+                      get_scope_name(principal_));
   }
   if (!handler->second.is_open_to_other_instances) CIRRUS_RETURN_IF_ERROR(check_peer_instance());
   CIRRUS_RETURN_IF_ERROR(check_peer_restore(service_id));

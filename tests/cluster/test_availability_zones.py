@@ -70,7 +70,7 @@ def test_commits_continue_without_an_availability_zone_and_a_further_log(
 def test_cluster_spreads_after_a_restart_with_labels(make_cluster):
     cluster = make_cluster("--stateless-nodes", 3, "--log-nodes", 6, "--storage-nodes", 9)
     cluster.run("shell", "--execute", "set key value")
-    assert "May fail    2 zones, but no availability zone" in cluster.run("status").stdout
+    assert "May fail    2 zones\n" in cluster.run("status").stdout
     cluster.stop()
     cluster.start("--availability-zones", 3)
     wait_until_spread(cluster)

@@ -98,6 +98,64 @@ def test_number_outside_its_type_is_refused(server_arguments, address, command):
     assert get_error_output(*prefix, *arguments).startswith(f"{arguments[-2]}: ")
 
 
+@pytest.mark.parametrize(
+    ("command", "command_path", "argument"),
+    [
+        ("statsu", "cirruskv", "statsu"),
+        ("tenant crate shop", "cirruskv tenant", "crate"),
+        ("init --directory secrets --coordinator db1:4500", "cirruskv init", "--coordinator"),
+        ("status --jsno yes", "cirruskv status", "--jsno"),
+        ("maintenance --zoen db1", "cirruskv maintenance", "--zoen"),
+        ("-C a.cluster status", "cirruskv", "-C"),
+        ("status [x]", "cirruskv status", "[x]"),
+    ],
+)
+def test_unknown_argument_is_named(command, command_path, argument):
+    expected = f"`{command_path}` does not accept the argument '{argument}'\n"
+    assert get_error_output(*command.split()).startswith(expected)
+
+
+def test_missing_option_is_named():
+    assert get_error_output("local", "stop").startswith("--directory is required\n")
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("backup start file:///backup --retention 7", "units s, m, h and d"),
+        ("backup start file:///backup --retention 1w", "units s, m, h and d"),
+        ("backup start file:///backup --retention 1h30m", "units s, m, h and d"),
+        ("backup start file:///backup --retention 1.5h", "units s, m, h and d"),
+        ("backup start file:///backup --retention 0s", "between 1s and"),
+        ("backup start file:///backup --retention 99999999999999999999d", "between 1s and"),
+        ("maintenance --zone db1 --duration 2h", "between 1s and 3600s"),
+        ("maintenance --zone db1 --duration 3601", "between 1s and 3600s"),
+        ("drain db1 --timeout 5m", "without a unit"),
+        ("tenant quota shop --storage 1.5GB", "such as 1500MB"),
+    ],
+)
+def test_bad_duration_or_size_names_the_expected_form(command, expected):
+    *_, option, value = arguments = command.split()
+    output = get_error_output(*arguments)
+    assert output.startswith(f"{option}: '{value}' is not") and expected in output
+
+
+def test_maintenance_takes_a_duration_with_or_without_a_unit(small_cluster):
+    small_cluster.wait_until_healthy()
+    for duration in ("120", "2m"):
+        result = small_cluster.run("maintenance", "--zone", "combined-0", "--duration", duration)
+        assert "the next 120 s" in result.stdout
+
+
+def test_refusals_name_their_remedy(make_cluster):
+    cluster = make_cluster("--combined-nodes", 3, "--tls")
+    cluster.run("shell", "--execute", "set key value")
+    assert "--force" in cluster.run("tenant", "delete", "default", check=False).stderr
+    credential = cluster.issue_credential("tenant.pem", "--tenant", "default")
+    output = cluster.run("tenant", "list", "--credential", credential, check=False).stderr
+    assert "scope administrator, but the credential has the scope tenant-read-write" in output
+
+
 def test_non_loopback_address_needs_tls_or_insecure(tmp_path, server_arguments, address):
     port = address.split(":")[1]
     arguments = ["--listen", f"0.0.0.0:{port}", "--public-address", address]

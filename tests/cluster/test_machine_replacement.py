@@ -120,6 +120,31 @@ def test_every_machine_is_replaced_under_load(fleet):
     assert "All replicas agree" in fleet.run("verify").stdout
 
 
+def read_coordinators(cluster_file):
+    return set(cluster_file.read_text().strip().partition("@")[2].split(","))
+
+
+def test_commands_write_new_coordinators_to_their_cluster_file(small_cluster, tmp_path):
+    operator_file = tmp_path / "operator.cluster"
+    old_content = small_cluster.cluster_file.read_text()
+    old_addresses = read_coordinators(small_cluster.cluster_file)
+    old_names = small_cluster.get_node_names()
+    small_cluster.start("--combined-nodes", 6)
+    wait_until(lambda: len(read_coordinators(small_cluster.cluster_file)) == 5, "5 coordinators")
+    small_cluster.wait_until_healthy()
+    for command in ("status", "configure", "tenant list", "shell --execute tenants"):
+        operator_file.write_text(old_content)
+        small_cluster.run(*command.split(), "-C", operator_file)
+        assert len(read_coordinators(operator_file)) == 5, command
+
+    operator_file.write_text(old_content)
+    small_cluster.run("drain", *old_addresses, "-C", operator_file, "--timeout", 120)
+    small_cluster.kill_nodes(*old_names)
+    assert not read_coordinators(operator_file) & old_addresses
+    assert small_cluster.run("tenant", "list", "-C", operator_file).stdout == "default\n"
+    assert list(tmp_path.glob("operator.cluster*")) == [operator_file]
+
+
 PAUSED_CLIENT = """
 import sys, fdb
 fdb.api_version(730)

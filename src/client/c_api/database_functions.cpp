@@ -43,12 +43,9 @@ void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string p
     options.transport.tls->get_revocation_file().load_ids(absolute_path);
   }
   ClusterFileUpdater updater(absolute_path, handle->cluster_file);
-  options.on_cluster_file_change = [handle, absolute_path,
-                                    updater](const ClusterFile& changed) mutable {
+  options.on_cluster_file_change = [handle, updater](const ClusterFile& changed) mutable {
     handle->cluster_file = changed;
-    updater.record_content(changed);
-    // A file that cannot be written stays as it is; this process follows the change regardless.
-    if (access(absolute_path.c_str(), W_OK) == 0) static_cast<void>(updater.write_file());
+    updater.write_content_if_permitted(changed);
   };
   if (!handle->cluster_file_path.empty()) {
     options.reload_cluster_file = [absolute_path] { return read_cluster_file(absolute_path); };

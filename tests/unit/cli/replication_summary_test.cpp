@@ -17,5 +17,22 @@ TEST(ReplicationSummary, NamesMissingCoordinators) {
   EXPECT_NE(format_status_text(status).find(", fully replicated\n"), std::string::npos);
 }
 
+TEST(ReplicationSummary, MentionsAvailabilityZonesOnlyIfTheyAreRelevant) {
+  ClusterStatus status;
+  status.view.emplace().state.generations.emplace_back();
+  status.view->state.coordinators.resize(5);
+  NodeInfo& node = status.nodes.emplace_back().report.node;
+  const auto describe_tolerance = [&status](uint32_t zone_count) {
+    status.fault_tolerance.emplace().zone_count = zone_count;
+    const std::string text = format_status_text(status);
+    const size_t begin = text.find("May fail");
+    return text.substr(begin, text.find('\n', begin) - begin);
+  };
+  EXPECT_EQ(describe_tolerance(2), "May fail    2 zones");
+  node.availability_zone = "eu-west-1a";
+  EXPECT_EQ(describe_tolerance(2), "May fail    2 zones, but no availability zone");
+  EXPECT_EQ(describe_tolerance(0), "May fail    no zone; a failure may stop transactions");
+}
+
 }  // namespace
 }  // namespace cirrus::cli
