@@ -79,6 +79,8 @@ struct ControllerOptions {
   Duration demand_retention = 600s;
   // The client packets that one proxy's machine should receive.
   double proxy_packets_per_second = 4000;
+  // The bytes that a commit proxy's machine should send to all logs. Both shares add up.
+  double proxy_bytes_per_second = 100e6;
   // The stream batches that one log's machine should send. It must exceed
   // LogOptions::max_batches_per_second, which a log can reach with any number of subscribers.
   double log_packets_per_second = 12'000;

@@ -21,6 +21,7 @@ void randomize_options(Random& random, ControllerOptions& options) {
   options.coordinator_replacement_timeout = random.draw_duration(2s, 10s);
   if (random.draw_boolean()) {
     options.proxy_packets_per_second = 100;
+    options.proxy_bytes_per_second = 150'000;
     options.log_packets_per_second = 100;
     options.log_bytes_per_second = 100'000;
     if (random.draw_boolean()) {

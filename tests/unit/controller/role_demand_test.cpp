@@ -219,6 +219,23 @@ TEST_F(LogDemandTest, GroupsFollowTheBytesAndTheUsableSpace) {
   EXPECT_EQ(run_load({.bytes_per_second = 200'000'000}, 10s), 4);
 }
 
+TEST_F(LogDemandTest, CommitProxiesFollowTheBytesThatTheySend) {
+  add_cluster(4, 4);
+  add_nodes(32, kStateless);
+  for (auto& [id, report] : reports) {
+    report.node.address.host = fmt::format("10.0.1.{}", id);
+    sessions[id] = registry.open_session(report);
+  }
+  const auto count_proxies = [&](uint64_t bytes_per_second, Duration duration) {
+    run_load({.bytes_per_second = bytes_per_second}, duration);
+    return Placement(registry, ClusterConfiguration(), 0).get_role_counts().commit_proxies;
+  };
+  EXPECT_EQ(count_proxies(30'000'000, 20s), 1);
+  EXPECT_EQ(count_proxies(125'000'000, 5s), 1);
+  EXPECT_EQ(count_proxies(125'000'000, 5s), 5);
+  EXPECT_EQ(count_proxies(400'000'000, 10s), 10);
+}
+
 TEST_F(LogDemandTest, OnOneMachineOnlyTheEventLoopsAddGroups) {
   add_cluster(17, 1);
   EXPECT_EQ(run_load({100'000, 0.6, 1}, 20s), 1);

@@ -34,7 +34,7 @@ uint32_t limit_count(const NodeDemand& demand, uint32_t max_count) {
 }  // namespace
 
 void RoleDemand::advance_clock(Duration now) {
-  for (NodeDemand* demand : {&read_version_packets_, &read_version_cpu_, &commit_packets_,
+  for (NodeDemand* demand : {&read_version_packets_, &read_version_cpu_, &commit_traffic_,
                              &commit_cpu_, &resolver_cpu_, &log_traffic_, &log_cpu_}) {
     demand->advance_clock(now);
   }
@@ -57,7 +57,7 @@ void RoleDemand::record_traffic(const RoleHealth& previous, const RoleHealth& ro
   if (role.kind == RoleKind::read_version_proxy) {
     read_version_packets_.add_work(packet_count / options_.proxy_packets_per_second);
   } else if (role.kind == RoleKind::commit_proxy) {
-    commit_packets_.add_work(packet_count / options_.proxy_packets_per_second);
+    commit_traffic_.add_work(packet_count / options_.proxy_packets_per_second);
   } else if (role.kind == RoleKind::log && !role.failure.has_value()) {
     const double byte_count = compute_increase(previous.appended_bytes, role.appended_bytes);
     const double byte_rate =
@@ -65,6 +65,8 @@ void RoleDemand::record_traffic(const RoleHealth& previous, const RoleHealth& ro
     log_traffic_.add_work(
         std::max(packet_count / options_.log_packets_per_second, byte_count / byte_rate) /
         replica_count_);
+    // Each replica gets its own copy from a commit proxy.
+    commit_traffic_.add_work(byte_count / options_.proxy_bytes_per_second);
   }
 }
 
@@ -106,7 +108,7 @@ void RoleDemand::record_generation(const ClusterView& view) {
 }
 
 void RoleDemand::adopt_excess_load() {
-  for (NodeDemand* demand : {&commit_packets_, &log_traffic_, &log_cpu_})
+  for (NodeDemand* demand : {&commit_traffic_, &log_traffic_, &log_cpu_})
     demand->adopt_excess_load();
 }
 
@@ -119,7 +121,7 @@ void RoleDemand::adopt_counts(const ClusterView& view) {
     read_version_packets_.set_node_count(view.read_version_proxies.size());
     read_version_cpu_.set_node_count(view.read_version_proxies.size());
   }
-  if (configuration.commit_proxy_count == 0) commit_packets_.set_node_count(commit_proxy_count_);
+  if (configuration.commit_proxy_count == 0) commit_traffic_.set_node_count(commit_proxy_count_);
   if (configuration.resolver_count == 0) resolver_cpu_.set_node_count(resolver_count_);
   if (configuration.log_group_count == 0) log_cpu_.set_node_count(log_group_count_);
 }
@@ -158,7 +160,7 @@ RoleCounts RoleDemand::compute_counts(const ClusterConfiguration& configuration,
 uint32_t RoleDemand::count_commit_proxies(const NodePool& pool) const {
   // If the loss of a machine removed a proxy, its return would cost a second recovery.
   const uint32_t kept_count = std::min(commit_proxy_count_, pool.host_count / 2);
-  return std::max(limit_count(commit_packets_, std::max(pool.host_count / 3, kept_count)),
+  return std::max(limit_count(commit_traffic_, std::max(pool.host_count / 3, kept_count)),
                   std::min(get_commit_node_count() - 1, pool.node_count / 2));
 }
 

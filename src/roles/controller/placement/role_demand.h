@@ -71,7 +71,7 @@ class RoleDemand {
   const ControllerOptions& options_;
   NodeDemand read_version_packets_{options_, kShortSampleCount};
   NodeDemand read_version_cpu_{options_, kShortSampleCount};
-  NodeDemand commit_packets_{options_, kLongSampleCount};
+  NodeDemand commit_traffic_{options_, kLongSampleCount};
   NodeDemand commit_cpu_{options_, kShortSampleCount};
   NodeDemand resolver_cpu_{options_, kShortSampleCount};  // Includes the sequencer's.
   // These two count log groups.
