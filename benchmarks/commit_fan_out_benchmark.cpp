@@ -169,6 +169,7 @@ int run_benchmark(const Arguments& arguments) {
   const auto count_roles = [&](RoleKind kind) {
     return static_cast<double>(cluster.find_roles(kind).size());
   };
+  const double miss_count = get_increase("read_version_proxy.first_read_misses_total");
   const std::vector<std::pair<std::string_view, double>> figures = {
       {"logs", count_roles(RoleKind::log)},
       {"commit_proxies", count_roles(RoleKind::commit_proxy)},
@@ -176,6 +177,8 @@ int run_benchmark(const Arguments& arguments) {
       {"resolvers", count_roles(RoleKind::resolver)},
       {"stream_batches_per_second", get_increase("log.batches_sent_total") / elapsed_seconds},
       {"stream_requests_per_second", get_increase("log.batch_requests_total") / elapsed_seconds},
+      {"first_read_miss_percent",
+       100 * miss_count / (miss_count + get_increase("read_version_proxy.first_read_hits_total"))},
       {"queue_ms", get_mean_milliseconds("commit_proxy.queue")},
       {"resolution_ms", get_mean_milliseconds("commit_proxy.resolution")},
       {"logging_ms", get_mean_milliseconds("commit_proxy.logging")},

@@ -18,14 +18,21 @@ void LastWriteQuery::send_requests(rpc::Transport& transport,
   }
 }
 
-Task<> LastWriteQuery::collect_replies(Duration timeout) {
+Task<> LastWriteQuery::wait_for_replies(Duration timeout) {
   for (rpc::Call<LastWrites>& call : calls_) {
-    Result<LastWrites> reply = co_await call.get_result(timeout);
-    if (!reply.is_ok() || reply->versions.size() != request_.reads.size()) {
+    if (!co_await call.wait(timeout)) co_return;
+  }
+}
+
+void LastWriteQuery::collect_replies() {
+  for (rpc::Call<LastWrites>& call : calls_) {
+    Result<LastWrites> reply =
+        call.is_ready() ? call.take_result() : Error{ErrorCode::timed_out, {}};
+    if (reply.is_ok() && reply->versions.size() == request_.reads.size()) {
+      merge_reply(*std::move(reply));
+    } else {
       CIRRUS_PROBE("a resolver does not report the last writes of first reads");
-      co_return;
     }
-    merge_reply(*std::move(reply));
   }
 }
 

@@ -19,10 +19,14 @@ class LastWriteQuery {
   Slice add_reads(const FirstReadList& reads);
   void send_requests(rpc::Transport& transport, const std::vector<RoleInstance>& resolvers);
 
-  // A resolver that fails, or takes longer than `timeout`, only makes the clients read again.
-  Task<> collect_replies(Duration timeout);
+  // Returns once every resolver has answered, or one has taken longer than `timeout`.
+  Task<> wait_for_replies(Duration timeout);
 
-  // Describes the replies that have been collected so far.
+  // Merges the replies that have arrived. A resolver that has failed or is late only makes the
+  // clients read again. Call it once.
+  void collect_replies();
+
+  // Requires: collect_replies() has been called.
   LastWrites get_last_writes(Slice slice) const;
 
  private:

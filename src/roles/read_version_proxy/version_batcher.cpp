@@ -114,7 +114,7 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
     balancer_.record_batch(request_count, result->total_request_count,
                            context_.views.get()->read_version_proxies.size(), send_time);
     const Instant confirmation_time = context_.runtime.get_time();
-    co_await query->collect_replies(std::max(kMinResolverTimeout, confirmation_time - send_time));
+    co_await query->wait_for_replies(std::max(kMinResolverTimeout, confirmation_time - send_time));
     resolver_waits_.record_duration(context_.runtime.get_time() - confirmation_time, request_count);
   }
   // One batch that waits for a slow log must not delay those that ask other log groups.
@@ -144,6 +144,7 @@ void VersionBatcher::release_requests(const Batch& batch) {
 
 void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply,
                                         const ClientBalancer& balancer) {
+  query->collect_replies();
   for (Request& request : requests) {
     if (reply.is_ok()) {
       request.responder.reply({reply->committed_version,

@@ -18,10 +18,17 @@ struct ReadCounter {
   int exact_count = 0;
 };
 
+ClusterOptions add_tap(ClusterOptions options, MessageTap& tap) {
+  options.tap = &tap;
+  return options;
+}
+
 // Another client commits `write_`, so the reading client does not know that version.
 class FirstReads : protected ReadCounter, public TransactionFixture {
  protected:
-  FirstReads() : TransactionFixture({.configuration = {.resolver_count = 2}, .tap = &tap}) {
+  FirstReads() : FirstReads(ClusterOptions{.configuration = {.resolver_count = 2}}) {}
+  explicit FirstReads(ClusterOptions options)
+      : TransactionFixture(add_tap(std::move(options), tap)) {
     write_.set("other", "value");
     commit_write();
     world_.run_for(2s);
@@ -255,6 +262,38 @@ TEST_F(FirstReads, OfAHotKeySeeTheDeletionOfItsTenant) {
   ASSERT_LT(speculative_count, 15);
   ASSERT_TRUE(world_.run(writer_, writer_database_.delete_tenant("tenant")).is_ok());
   EXPECT_EQ(run_to_outcome(transaction.get("key")), "tenant_not_found");
+}
+
+class FirstReadsWithTwoLogGroups : public FirstReads {
+ protected:
+  FirstReadsWithTwoLogGroups() : FirstReads(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options{.configuration = {.log_group_count = 2}};
+    options.machines.assign(3, {kStatelessOnly});
+    options.machines.insert(options.machines.end(), 6, {kLogOnly});
+    options.machines.insert(options.machines.end(), 3, {kStorageOnly});
+    return options;
+  }
+};
+
+// The batches alternate between the groups, so each second one is answered by its successor.
+TEST_F(FirstReadsWithTwoLogGroups, HoldIfALaterBatchOvertakesTheirs) {
+  constexpr int kTransactionCount = 20;
+  network_.delay_traffic(cluster_.find_role(RoleKind::log),
+                         cluster_.find_role(RoleKind::read_version_proxy), 40ms);
+  std::deque<Transaction> transactions;
+  std::deque<Bytes> keys;
+  std::vector<Future<Result<std::optional<Bytes>>>> values;
+  for (int index = 0; index < kTransactionCount; ++index) {
+    const Bytes& key = keys.emplace_back(std::to_string(index));
+    values.push_back(start_task(transactions.emplace_back(database_).get(key)));
+    world_.run_for(10ms);
+  }
+  for (const auto& value : values) EXPECT_EQ(wait_for_outcome(value), "ok");
+  EXPECT_EQ(speculative_count, kTransactionCount);
+  // An empty version that commits between two batches lies above the resolver's earlier answer.
+  EXPECT_LE(exact_count, 2);
 }
 
 using ReadHopCount = HopCountFixture;
