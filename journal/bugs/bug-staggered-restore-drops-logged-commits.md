@@ -12,7 +12,7 @@
 - **Rejected, by reading:** Letting `force-coordinators` return to the earlier state. It would abandon the later commits without a loss id, as in
   `bug-returned-zones-replace-newer-state.md`.
 - **Failed first version:** Readers left the reinstated generation at the successor's `begin_version`, where the successor had trimmed the copied tail. The earlier logs then retired
-  with the last copy of that tail. The successor's `begin_version` now rises past the tail (`StaggeredRestore.CopiesReadTheTailFromTheRetiredGeneration`).
+  with the last copy of that tail. The successor's `begin_version` now rises past the tail (`StaggeredRestoreOfATail.*`).
 - **Tests:** Four other tests of `StaggeredRestore.*` and `RecoveryVersion.AdvisesNoEarlierStateIfAnotherGroupHasALog` fail without the fix.
   `StaggeredRestore.LateStorageCopyKeepsTheLaterCommits` guards the later history. Three tests of `partial_restore_test.cpp` required that a commit stays in a log file.
   Storage now reads those logs, which may then retire, so the tests require that a client reads the commit after `recover`.

@@ -503,6 +503,18 @@ TEST_F(FullRestoredDisk, RecruitmentKeepsTheRestoredLogs) {
   }
 }
 
+using FullRestoredDiskWithWitness = RestoreWithWitness;
+
+// The running log decides alone, so the recruitment waits for space without an operator.
+TEST_F(FullRestoredDiskWithWitness, RecruitmentKeepsTheRestoredLogs) {
+  for (Process* node : restored_logs) fill_disk_without_ballast(*node);
+  start_nodes(get_other_nodes(running_nodes), 2s);
+  get_world().run_for(120s);
+  for (Process* node : restored_logs) {
+    EXPECT_TRUE(has_bytes_in_directory(*node, "logs", kValue)) << node->get_name();
+  }
+}
+
 using RelayedView = PartialRestore;
 
 // The generation serves without a majority of the coordinators, but no controller confirms its

@@ -115,6 +115,28 @@ TEST_F(ResumedLogMachine, AnyRunningNodeShowsThatTheLogIsOld) {
   EXPECT_EQ(*value, "after_snapshot");
 }
 
+// Every process that has handled the commit restarts. The others have only followed the metadata.
+TEST_F(ResumedLogMachine, MetadataOfAnIdleNodeShowsThatTheLogIsOld) {
+  start_with_one_log_group({});
+  cluster->add_machine({kStatelessOnly});
+  get_world().run_for(10s);
+  commit_after_snapshot();
+  ASSERT_TRUE(cluster->run(cluster->get_database().create_tenant("later")).is_ok());
+  get_world().run_for(1s);
+  ProcessList witnesses;
+  for (const auto& [id, report] : cluster->inspect().reports) {
+    if (report.committed_point.version > resumed_log.version) {
+      witnesses.push_back(&cluster->get_process(report.node.address));
+    }
+  }
+  for (Process* node : logs) node->crash();
+  for (Process* node : witnesses) node->restart();
+  resume_snapshot();
+  get_world().run_for(60s);
+  EXPECT_EQ(recovery_count, 0);
+  expect_commit_once_all_nodes_run();
+}
+
 // The failure follows the snapshot so closely that no other node has seen a later version.
 TEST_F(ResumedLogMachine, LogsThatReturnBeforeTheRecruitmentCount) {
   start_three_zones();

@@ -146,20 +146,32 @@ TEST_F(StaggeredRestore, UnforcedRecoveryReadsTheRetiredGeneration) {
   check_restored_cluster();
 }
 
-// The power loss precedes the record that marks the commit as committed, so the next generation
-// copies that commit, and later trims it.
-TEST_F(StaggeredRestore, CopiesReadTheTailFromTheRetiredGeneration) {
+// The parameter is whether the processes that know of the last commit keep running.
+class StaggeredRestoreOfATail : public StaggeredRestore,
+                                public testing::WithParamInterface<bool> {};
+
+// The power loss precedes the record that marks the commit as committed. Without a witness, the
+// next generation copies that commit, and later trims it.
+TEST_P(StaggeredRestoreOfATail, CopiesReadItFromTheRetiredGeneration) {
+  const bool has_witness = GetParam();
   ASSERT_TRUE(cluster->set_value("tail key", "value").is_ok());
   for (Process* node : logs) node->lose_power();
+  if (!has_witness) {
+    for (Process* node : stateless_nodes) node->restart();
+  }
   take_early_snapshots({logs[2]});
   for (Process* node : logs) node->restart();
   get_world().run_for(60s);
+  const Generation generation = cluster->inspect().view->get_generation();
+  ASSERT_EQ(generation.begin_version == generation.recovery_version, has_witness);
   restore_snapshots();
   EXPECT_EQ(recover_with_forecast(), 1U);
   EXPECT_TRUE(accept_reported_losses(*cluster).empty());
   check_restored_cluster();
   EXPECT_EQ(read_value("tail key"), "value");
 }
+
+INSTANTIATE_TEST_SUITE_P(HasWitness, StaggeredRestoreOfATail, testing::Bool());
 
 // Only the log that starts late reaches the end of the retired generation.
 TEST_F(StaggeredRestore, CopiesReadTheTailFromALateLog) {

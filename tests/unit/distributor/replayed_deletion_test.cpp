@@ -345,6 +345,29 @@ INSTANTIATE_TEST_SUITE_P(LogGroupsAndFaults, ContinuedRows,
                                                           ContinuationFault::source_power_loss,
                                                           ContinuationFault::distributor_crash)));
 
+using SlowContinuation = ContinuedRows;
+
+// The source restarts after the salvage's timeout of 5 s, but within that time of its last answer.
+TEST_P(SlowContinuation, SourceThatRestartsLateKeepsItsRows) {
+  ASSERT_NO_FATAL_FAILURE(move_range_through({1, 2}));
+  restore_old_disks();
+  ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
+  ASSERT_TRUE(wait_for_continuation());
+  Process& source = get_first_member(0);
+  cluster.get_world().get_network().partition({&source}, cluster.find_roles(RoleKind::log));
+  cluster.get_world().run_for(8s);
+  source.crash();
+  cluster.get_world().get_network().heal();
+  cluster.get_world().run_for(3s);
+  source.restart();
+  cluster.get_world().run_for(20s);
+  ASSERT_NO_FATAL_FAILURE(expect_all_rows());
+  EXPECT_EQ(*cluster.get_value("steps"), list_steps(0));
+}
+
+INSTANTIATE_TEST_SUITE_P(OneLogGroup, SlowContinuation,
+                         testing::Values(std::tuple(1U, ContinuationFault::none)));
+
 // The last commit before a move's end is on no disk of the destination until that persists again.
 class DeletionAfterAMove : public ReplayedDeletion {
  protected:

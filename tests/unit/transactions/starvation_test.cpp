@@ -394,6 +394,27 @@ TEST_F(FailingReaderStarvation, SlowWriterCommitsBesideMoreReadersThanReservatio
   expect_writer_commits(40, 2s, 20s);
 }
 
+// The proxy answers each conflict at once, without the resolvers' verdict on a resend.
+class StarvationWithoutHeldReplies : public Starvation {
+ protected:
+  StarvationWithoutHeldReplies() : Starvation(make_options()) {}
+
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.roles.commit_proxy->max_held_replies = 0;
+    return options;
+  }
+};
+
+TEST_F(StarvationWithoutHeldReplies, BlindWritesNeverFail) {
+  start_load(4, {{}, 1ms, {"hot"}});
+  EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error({{"hot"}, 20ms, {"copy"}})), 5s),
+            "ok");
+  const size_t commit_count = load_commit_count_;
+  world_.run_for(1s);
+  EXPECT_GT(load_commit_count_, commit_count);
+}
+
 // The deferred writes exceed the memory budget of their tenant, and the clients' limit at the node.
 class LargeCommitStarvation : public Starvation {
  protected:
