@@ -22,6 +22,12 @@ The lease now covers the whole node (`RevocationLease`), and the transport asks 
 - Only that exchange admits forced commands, and it counts from its start. A resumed node believes for a moment that its view is current.
 - Connections from the time of the lease stay admitted. Otherwise the loss of the coordinators would stop a running generation after 10 s.
 
+## A forced change needs its own exchange
+
+An independent model stopped the cluster in 3 of 3 trials: it partitioned a coordinator, revoked an administrator, and used that credential on the node within the 10 s of the lease.
+`credential revoke` could wait for the lease of every silent node, but that would only delay the reply, and leave the credential usable for as long. The handler of `force-coordinators` already ran an exchange
+and ignored whether anyone answered. It now fails unless a majority did, or the credential is confirmed. An operator who acts within 10 s of the coordinators' loss thus needs the confirmation too.
+
 ## Cost and limits
 
 Each node with TLS lists its data directory once a second. With different node credentials and no coordinator majority, a new connection between two nodes needs a confirmation.

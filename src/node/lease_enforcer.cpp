@@ -12,12 +12,12 @@ constexpr Duration kConfirmationInterval = 1s;
 
 }  // namespace
 
-LeaseEnforcer::LeaseEnforcer(RoleContext context, const RevocationList& revocations,
+LeaseEnforcer::LeaseEnforcer(RoleContext context, RevocationList& revocations,
                              std::function<bool()> is_view_current,
                              std::function<Version()> get_committed_version)
     : context_(context),
       revocations_(revocations),
-      lease_(context.node.get_storage_endpoint().service),
+      lease_(revocations.get_lease()),
       tasks_(context.runtime.get_scheduler()) {
   context_.transport.set_request_filter(
       [this](const rpc::RequestOrigin& origin) { return check_request(origin); });
@@ -28,7 +28,6 @@ LeaseEnforcer::LeaseEnforcer(RoleContext context, const RevocationList& revocati
 LeaseEnforcer::~LeaseEnforcer() { context_.transport.set_request_filter({}); }
 
 Status LeaseEnforcer::check_request(const rpc::RequestOrigin& origin) {
-  if (const auto time = revocations_.get_majority_time()) lease_.record_majority_contact(*time);
   if (lease_.admits_request(origin, context_.runtime.get_time())) return {};
   const std::string address = context_.node.address.to_string();
   if (origin.is_client && origin.service == context_.node.get_storage_endpoint().service) {
@@ -37,12 +36,7 @@ Status LeaseEnforcer::check_request(const rpc::RequestOrigin& origin) {
                       "missed revocations; see `cirruskv status`",
                       address);
   }
-  return make_error(ErrorCode::process_behind,
-                    "{0} reaches no majority of the coordinators, so it cannot tell whether "
-                    "credential {1:016x} has been revoked. If it has not, run `cirruskv credential "
-                    "confirm --data-directory {2} {1:016x}` on that node's machine",
-                    address, origin.credential_id,
-                    context_.runtime.get_disk().get_file_system().get_root_path());
+  return revocations_.make_unconfirmed_error(origin.credential_id);
 }
 
 Task<> LeaseEnforcer::renew_lease(std::function<bool()> is_view_current,

@@ -16,7 +16,7 @@ class LeaseEnforcer {
  public:
   // The node has contact with a generation while `is_view_current()` is true or
   // `get_committed_version()` grows. The second covers a generation without a controller.
-  LeaseEnforcer(RoleContext context, const RevocationList& revocations,
+  LeaseEnforcer(RoleContext context, RevocationList& revocations,
                 std::function<bool()> is_view_current,
                 std::function<Version()> get_committed_version);
   LeaseEnforcer(const LeaseEnforcer&) = delete;
@@ -31,7 +31,7 @@ class LeaseEnforcer {
 
   RoleContext context_;
   const RevocationList& revocations_;
-  RevocationLease lease_;
+  RevocationLease& lease_;
   TaskGroup tasks_;
 };
 

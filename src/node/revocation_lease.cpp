@@ -21,7 +21,11 @@ bool RevocationLease::admits_request(const rpc::RequestOrigin& origin, Instant n
     // Open connections keep a generation running that has outlived its coordinators.
     return true;
   }
-  const auto confirmation = confirmation_expiry_times_.find(origin.credential_id);
+  return is_confirmed(origin.credential_id, now);
+}
+
+bool RevocationLease::is_confirmed(rpc::CredentialId id, Instant now) const {
+  const auto confirmation = confirmation_expiry_times_.find(id);
   return confirmation != confirmation_expiry_times_.end() && now < confirmation->second;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "rpc/server_channel.h"
@@ -10,7 +11,8 @@ namespace cirrus::node {
 //
 // Invariant: kDuration after its last contact, a node serves no data and no forced command to a
 // client, and no node request to a new connection with another credential than its own. Only
-// someone with access to its data directory can exempt a credential.
+// someone with access to its data directory can exempt a credential. A forced change of the
+// coordinators cannot be undone, so it needs a contact that began after its arrival.
 class RevocationLease {
  public:
   // Above the read window, so the node has no version that a running transaction could need.
@@ -23,7 +25,9 @@ class RevocationLease {
   void record_generation_contact(Instant time) { generation_expiry_time_ = time + kDuration; }
 
   // The node has the lists that a majority of the coordinators had at `time`.
-  void record_majority_contact(Instant time) { majority_expiry_time_ = time + kDuration; }
+  void record_majority_contact(Instant time) {
+    majority_expiry_time_ = std::max(majority_expiry_time_, time + kDuration);
+  }
 
   void confirm_credential(rpc::CredentialId id, Instant now) {
     confirmation_expiry_times_[id] = now + kConfirmationDuration;
@@ -33,8 +37,13 @@ class RevocationLease {
   void set_own_credential(rpc::CredentialId id) { own_credential_id_ = id; }
 
   bool admits_request(const rpc::RequestOrigin& origin, Instant now) const;
+  bool admits_forced_change(rpc::CredentialId id, Instant arrival_time, Instant now) const {
+    return majority_expiry_time_ >= arrival_time + kDuration || is_confirmed(id, now);
+  }
 
  private:
+  bool is_confirmed(rpc::CredentialId id, Instant now) const;
+
   rpc::ServiceId storage_service_;
   rpc::CredentialId own_credential_id_ = 0;
   Instant generation_expiry_time_ = Instant::min();

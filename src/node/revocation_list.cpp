@@ -19,6 +19,7 @@ RevocationList::RevocationList(RoleContext context, const Elector& elector, bool
                                const std::vector<uint64_t>& stored_ids)
     : context_(context),
       elector_(elector),
+      lease_(context.node.get_storage_endpoint().service),
       service_(context.transport, kRevocationService),
       tasks_(context.runtime.get_scheduler()) {
   tally_.confirm_ids(stored_ids);
@@ -32,6 +33,15 @@ Task<> RevocationList::start_exchanges(std::vector<Address> coordinators) {
   co_await fetch_lists(std::move(contacts), {}, kExchangeTimeout);
   service_.add_handler(this, &RevocationList::handle_exchange);
   tasks_.spawn(run_exchanges());
+}
+
+Error RevocationList::make_unconfirmed_error(rpc::CredentialId id) const {
+  return make_error(ErrorCode::process_behind,
+                    "{0} reaches no majority of the coordinators, so it cannot tell whether "
+                    "credential {1:016x} has been revoked. If it has not, run `cirruskv credential "
+                    "confirm --data-directory {2} {1:016x}` on that node's machine",
+                    context_.node.address.to_string(), id,
+                    context_.runtime.get_disk().get_file_system().get_root_path());
 }
 
 void RevocationList::apply_tally() {
@@ -115,9 +125,7 @@ Task<std::vector<Address>> RevocationList::fetch_lists(std::set<Address> coordin
     record_list(peer, *credential, *reply->ids);
     if (!std::ranges::includes(*reply->ids, get_ids())) outdated_peers.push_back(peer);
   }
-  if (2 * coordinator_count > coordinators.size()) {
-    majority_time_ = std::max(majority_time_.value_or(start_time), start_time);
-  }
+  if (2 * coordinator_count > coordinators.size()) lease_.record_majority_contact(start_time);
   // The empty list of a node that has not joined the cluster refutes nothing.
   if (context_.transport.get_instance_id() == 0) coordinator_count -= own_count;
   // Applied any earlier, a forged list could close the connection that delivers the true one.
@@ -147,8 +155,14 @@ Result<ListRevocationsReply> RevocationList::handle_list(const ListRevocationsRe
 
 Task<Result<rpc::Empty>> RevocationList::handle_exchange(ExchangeRevocationsRequest request) {
   std::set<Address> peers(request.peers.begin(), request.peers.end());
+  const Instant arrival_time = context_.runtime.get_time();
   co_await fetch_lists(elector_.get_tally().get_contacts(), std::move(peers),
                        kRequestedExchangeTimeout);
+  const std::optional<uint64_t> id = request.operator_credential_id;
+  if (id.has_value() &&
+      !lease_.admits_forced_change(*id, arrival_time, context_.runtime.get_time())) {
+    co_return make_unconfirmed_error(*id);
+  }
   co_return rpc::Empty{};
 }
 

@@ -5,6 +5,7 @@
 #include "cluster/revocation_tally.h"
 #include "cluster/role.h"
 #include "node/elector.h"
+#include "node/revocation_lease.h"
 #include "protocol/revocation_messages.h"
 #include "rpc/service.h"
 
@@ -23,8 +24,10 @@ class RevocationList {
   const std::vector<uint64_t>& get_ids() const { return tally_.get_confirmed_ids(); }
   Suspension wait_for_change() { return changed_.wait(); }
 
-  // The start of the last exchange in which a majority of the coordinators has answered.
-  std::optional<Instant> get_majority_time() const { return majority_time_; }
+  // Each exchange in which a majority of the coordinators answers renews this lease.
+  RevocationLease& get_lease() { return lease_; }
+  // The refusal of a request that needs such an exchange, or a confirmation of credential `id`.
+  Error make_unconfirmed_error(rpc::CredentialId id) const;
 
   // Returns once the node enforces the lists of those `coordinators` that answer. Call it once.
   // Requires: the node has TLS.
@@ -47,7 +50,7 @@ class RevocationList {
   RoleContext context_;
   const Elector& elector_;
   RevocationTally tally_;
-  std::optional<Instant> majority_time_;
+  RevocationLease lease_;
   bool has_reported_dispute_ = false;
   // Refuses only the confirmed ids, so that a forged list cannot block the lists that refute it.
   std::optional<rpc::Transport> verification_transport_;

@@ -36,7 +36,10 @@ struct ExchangeRevocationsRequest {
   using Reply = rpc::Empty;
 
   std::vector<Address> peers;
-  CIRRUS_FIELDS((1, peers));
+  // The credential of a forced command. If it is set and not confirmed, the request fails with
+  // process_behind unless a majority of the coordinators answers this exchange.
+  std::optional<uint64_t> operator_credential_id;
+  CIRRUS_FIELDS((1, peers), (2, operator_credential_id));
 };
 
 }  // namespace cirrus

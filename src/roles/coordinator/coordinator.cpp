@@ -97,12 +97,16 @@ class CoordinatorRole final : public Coordinator {
   Task<> handle_force_coordinators(ForceCoordinatorsRequest request,
                                    rpc::Responder<ClusterIncarnation> responder) {
     // The node acts with its own credential, so no peer that it changes may refuse the caller's.
-    // The exchange fails only without TLS, and closes the connection of a revoked caller.
-    ExchangeRevocationsRequest exchange{request.old_coordinators};
+    // The exchange closes the connection of a revoked caller. A node without TLS has no such
+    // service.
+    ExchangeRevocationsRequest exchange{request.old_coordinators, responder.get_credential_id()};
     std::ranges::copy(request.new_coordinators, std::back_inserter(exchange.peers));
-    static_cast<void>(
-        co_await context_.transport.call({context_.node.address, kRevocationService}, exchange));
+    const Result<rpc::Empty> exchange_reply =
+        co_await context_.transport.call({context_.node.address, kRevocationService}, exchange);
     if (responder.is_disconnected()) co_return;
+    if (exchange.operator_credential_id.has_value() && !exchange_reply.is_ok()) {
+      co_return responder.fail(exchange_reply.get_error());
+    }
 
     context_.runtime.log(Severity::warning, "coordinators_forced", "an operator names {} nodes",
                          request.new_coordinators.size());

@@ -203,6 +203,9 @@ TEST_F(OutdatedCredential, IsolatedNodeForcesTheCoordinatorsOnlyForAConfirmedCre
                         ForceCoordinatorsRequest{.new_coordinators = {node.get_address()}});
   };
   EXPECT_TRUE(force_coordinators(transport_).has_error(ErrorCode::process_behind));
+  const CreateClusterRequest creation{{node.get_address()}, {}};
+  EXPECT_TRUE(call_service(transport_, {node.get_address(), kCoordinatorService}, creation)
+                  .has_error(ErrorCode::process_behind));
 
   confirm_credential(node, tls_->get_credential().id);
   world_.run_for(2s);
@@ -211,6 +214,21 @@ TEST_F(OutdatedCredential, IsolatedNodeForcesTheCoordinatorsOnlyForAConfirmedCre
           .has_error(ErrorCode::process_behind));
   const auto reply = force_coordinators(transport_);
   EXPECT_TRUE(reply.is_ok()) << reply.get_error().to_string();
+}
+
+TEST_F(OutdatedCredential, IsolatedNodeRefusesAForcedChangeWhileItsLeaseLasts) {
+  Process& node = cluster_.find_role(RoleKind::coordinator);
+  ASSERT_TRUE(describe_node(node).is_ok());
+  partition_from_nodes(node);
+  const auto reply =
+      call_service(transport_, {node.get_address(), kCoordinatorService},
+                   ForceCoordinatorsRequest{.new_coordinators = {node.get_address()}});
+  ASSERT_TRUE(reply.has_error(ErrorCode::process_behind));
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "credential confirm", reply.get_error().message);
+
+  world_.get_network().heal();
+  EXPECT_TRUE(cluster_.wait_until_fully_replicated().is_ok());
+  EXPECT_TRUE(cluster_.set_value("key", "later").is_ok());
 }
 
 TEST_F(OutdatedCredential, RestartDoesNotRenewTheLeaseButTheEndOfThePartitionDoes) {
