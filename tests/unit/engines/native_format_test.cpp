@@ -69,6 +69,29 @@ TEST(NativeKeyHeads, CountsLikeASearchOfTheKeys) {
   }
 }
 
+TEST(NativeKeyHeads, SeparatesTheKeysOfOneTenantByTheirNext16Bytes) {
+  Random random(1);
+  const auto draw_tenant_key = [&] {
+    Bytes key;
+    append_big_endian(key, random.draw_below(3) << 56);
+    return key + draw_key(random);
+  };
+  const auto get_padded_prefix = [](const Bytes& key) {
+    return (key + Bytes(16, 0)).substr(0, 24);
+  };
+  std::set<Bytes> key_set;
+  while (key_set.size() < 500) key_set.insert(draw_tenant_key());
+  const std::vector<Bytes> keys(key_set.begin(), key_set.end());
+  const KeyHeads heads(keys.size(), [&](size_t index) { return BytesView(keys[index]); });
+  for (int search_count = 0; search_count < 5000; ++search_count) {
+    const Bytes key = draw_tenant_key();
+    const auto ties = std::ranges::equal_range(keys, get_padded_prefix(key), {}, get_padded_prefix);
+    const auto [first, end] = heads.find_candidates(key);
+    ASSERT_EQ(first, ties.begin() - keys.begin());
+    ASSERT_EQ(end, ties.end() - keys.begin());
+  }
+}
+
 TEST(NativeEntryList, KeyOutOfOrderIsMalformed) {
   for (const BytesView second_key : {"ab", "aa", "a", ""}) {
     Bytes list;

@@ -1,6 +1,7 @@
 #include "roles/storage/native/native_engine.h"
 
 #include "roles/storage/native/files/posix_environment.h"
+#include "roles/storage/native/reads/index_prefetch.h"
 #include "roles/storage/native/reads/point_lookup.h"
 #include "roles/storage/native/reads/range_scan.h"
 #include "roles/storage/native/reads/size_estimates.h"
@@ -23,6 +24,11 @@ Access get_access(ReadMode mode) {
   return mode == ReadMode::memory_only ? Access::memory_only : Access::blocking;
 }
 
+// Whether the read is on the event loop, and has to search all runs.
+bool is_first_search(const SearchProgress* progress) {
+  return progress != nullptr && progress->skipped_mask == 0;
+}
+
 Status check_batch(MutationSpan batch) {
   BatchOrderChecker checker;
   for (const MutationView& mutation : batch) CIRRUS_RETURN_IF_ERROR(checker.check_next(mutation));
@@ -42,14 +48,20 @@ class NativeEngine final : public Engine {
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     const std::shared_ptr<const RunSet> runs = store_.get_current();
-    return read_value(runs->get_runs(), key, get_access(mode), find_search_progress(*runs, {key}));
+    SearchProgress* progress = find_search_progress(*runs, {key});
+    if (is_first_search(progress)) prefetch_for_get(runs->get_runs(), key);
+    return read_value(runs->get_runs(), key, get_access(mode), progress);
   }
 
   Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
                              RowVisitor visit) override {
     const std::shared_ptr<const RunSet> runs = store_.get_current();
-    return scan_runs(runs->get_runs(), {range, is_reverse, get_access(mode)}, visit,
-                     find_search_progress(*runs, {range.begin, range.end, is_reverse ? "<" : ">"}));
+    SearchProgress* progress =
+        find_search_progress(*runs, {range.begin, range.end, is_reverse ? "<" : ">"});
+    if (is_first_search(progress)) {
+      prefetch_for_scan(runs->get_runs(), is_reverse ? range.end : range.begin);
+    }
+    return scan_runs(runs->get_runs(), {range, is_reverse, get_access(mode)}, visit, progress);
   }
 
   std::optional<KeyRange> scan_to_unreadable_range(KeyRangeView range, RowVisitor visit) override {

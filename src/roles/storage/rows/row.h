@@ -9,23 +9,13 @@
 
 #include "base/bytes.h"
 #include "protocol/mutation.h"
+#include "roles/storage/prefetch.h"
 
 namespace cirrus::storage {
 
 // The version of a value that was loaded from the engine. It precedes every readable version.
 inline constexpr Version kBaseVersion = 0;
 inline constexpr Version kNever = std::numeric_limits<Version>::max();
-
-inline constexpr size_t kCacheLineBytes = 64;
-
-// Starts to load the bytes into the CPU cache. The hardware prefetcher takes over after 1 KiB.
-inline void prefetch_bytes(const void* address, size_t size) {
-  const auto begin = reinterpret_cast<uintptr_t>(address);
-  const uintptr_t end = begin + std::min(size, kKibibyte);
-  for (uintptr_t line = begin & ~(kCacheLineBytes - 1); line < end; line += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(address) + static_cast<ptrdiff_t>(line - begin));
-  }
-}
 
 using OptionalValue = std::optional<BytesView>;
 

@@ -6,6 +6,7 @@
 
 #include "base/hash_map.h"
 #include "roles/storage/native/format/block_codec.h"
+#include "roles/storage/prefetch.h"
 
 namespace cirrus::native_engine {
 
@@ -33,6 +34,15 @@ class BlockCache {
   std::shared_ptr<const Block> find_block(Slot& slot) {
     const std::scoped_lock lock(mutex_);
     return use_slot(slot);
+  }
+
+  // Starts to load the block's reference counts and members into the CPU cache.
+  void prefetch_block(const Slot& slot) {
+    constexpr size_t kReferenceCountBytes = 16;  // std::make_shared puts them before the block.
+    const std::scoped_lock lock(mutex_);
+    if (slot.block == nullptr) return;
+    __builtin_prefetch(reinterpret_cast<const char*>(slot.block.get()) - kReferenceCountBytes);
+    storage::prefetch_bytes(slot.block.get(), sizeof(Block));
   }
 
   // With a `slot` of its own, which must last until erase_block(), the caller finds the block

@@ -111,13 +111,24 @@ size_t Table::count_sections_before(BytesView key) const {
   return section_heads_.count_preceding_keys(key, is_before);
 }
 
+void Table::prefetch_directory() const {
+  section_heads_.prefetch();
+  prefetch_bytes(index_slots_.data(), index_slots_.size() * sizeof(index_slots_[0]));
+}
+
+void Table::prefetch_section(size_t section) const {
+  context_.indexes.prefetch_block(index_slots_[section]);
+  prefetch_bytes(&get_section(section), sizeof(SectionRecord) + sizeof(Bytes));
+  __builtin_prefetch(&totals_[section]);
+}
+
 FileExtent Table::get_index_extent(size_t section) const {
   return {totals_[section].file_bytes + get_section(section).data_bytes,
           totals_[section + 1].file_bytes};
 }
 
 Result<std::shared_ptr<const SectionIndex>> Table::load_index(size_t section, Access access) const {
-  if (auto cached = context_.indexes.find_block(index_slots_[section])) return cached;
+  if (auto cached = find_cached_index(section)) return cached;
   const FileExtent extent = get_index_extent(section);
   ReadBuffer buffer;
   const Result<BytesView> block = read_extent(extent, access, buffer);

@@ -68,6 +68,15 @@ class Table {
   bool has_cleared_ranges() const { return has_cleared_ranges_; }
 
   Result<std::shared_ptr<const SectionIndex>> load_index(size_t section, Access access) const;
+  // Returns null unless the index is in memory.
+  std::shared_ptr<const SectionIndex> find_cached_index(size_t section) const {
+    return context_.indexes.find_block(index_slots_[section]);
+  }
+
+  // These two start to load into the CPU cache what find_section() reads, and what a read of
+  // `section` reads before the lists of its index.
+  void prefetch_directory() const;
+  void prefetch_section(size_t section) const;
 
   // Fails unless the file has all of `extent`. See TableInput::read().
   Result<BytesView> read_extent(FileExtent extent, Access access, ReadBuffer& buffer) const;

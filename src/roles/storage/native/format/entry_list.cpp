@@ -122,6 +122,19 @@ IndexedEntryList::IndexedEntryList(BytesView list)
     : EntryList(list),
       restart_heads(get_restart_count(), [this](size_t index) { return get_restart_key(index); }) {}
 
+void IndexedEntryList::prefetch_restart_points() const {
+  restart_heads.prefetch();
+  prefetch_bytes(restart_offsets.data(), restart_offsets.size());
+}
+
+void IndexedEntryList::prefetch_entries(BytesView key) const {
+  constexpr size_t kTypicalIntervalBytes = 8 * kRestartInterval;
+  if (entry_count == 0) return;
+  const size_t restart_index = std::max<size_t>(restart_heads.find_candidates(key).end, 1) - 1;
+  const BytesView bytes = find_restart_entry(restart_index).substr(0, kTypicalIntervalBytes);
+  prefetch_bytes(bytes.data(), bytes.size());
+}
+
 void EntryCursor::report_malformed_list() {
   list_.is_malformed = true;
   list_.entry_count = 0;

@@ -67,6 +67,11 @@ struct IndexedEntryList : EntryList {
   IndexedEntryList() = default;
   explicit IndexedEntryList(BytesView list);
 
+  // These two start to load into the CPU cache what a seek of `key` reads. The second reads what
+  // the first loads.
+  void prefetch_restart_points() const;
+  void prefetch_entries(BytesView key) const;
+
   KeyHeads restart_heads;
 };
 

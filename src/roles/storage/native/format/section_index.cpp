@@ -15,13 +15,17 @@ constexpr size_t kMaxKeySuffixBytes = 24;
 
 constexpr uint64_t kRowShareScale = UINT16_MAX;
 
+size_t get_bloom_line_offset(size_t filter_bytes, uint64_t hash) {
+  return ((hash >> 32) * (filter_bytes / kBloomLineBytes) >> 32) * kBloomLineBytes;
+}
+
 // Calls `visit(byte_index, bit_mask)` for each probe while that returns true.
 bool visit_bloom_probes(size_t filter_bytes, uint64_t hash, auto visit) {
-  const size_t line = (hash >> 32) * (filter_bytes / kBloomLineBytes) >> 32;
+  const size_t line_offset = get_bloom_line_offset(filter_bytes, hash);
   auto bits = static_cast<uint32_t>(hash);
   for (int probe = 0; probe < kBloomProbeCount; ++probe, bits *= 0x9e3779b9) {
     const uint32_t bit = bits >> 23;
-    if (!visit(line * kBloomLineBytes + bit / 8, 1 << bit % 8)) return false;
+    if (!visit(line_offset + bit / 8, 1 << bit % 8)) return false;
   }
   return true;
 }
@@ -132,6 +136,17 @@ bool SectionIndex::may_contain(BytesView key, uint64_t key_hash) const {
   keys.move_to_previous();
   return keys.is_malformed() || (keys.is_valid() && keys.get_kind() == EntryKind::key_prefix &&
                                  key.starts_with(keys.get_key()));
+}
+
+void SectionIndex::prefetch_bloom_filter(uint64_t key_hash) const {
+  if (bloom_filter_.empty()) return;
+  prefetch_bytes(&bloom_filter_[get_bloom_line_offset(bloom_filter_.size(), key_hash)],
+                 kBloomLineBytes);
+}
+
+void SectionIndex::prefetch_block_list() const {
+  separators_.prefetch_restart_points();
+  prefetch_bytes(block_ends_.data(), block_ends_.size());
 }
 
 bool SectionIndex::is_cleared(BytesView key) const {

@@ -68,6 +68,10 @@ class SectionIndex {
   bool may_contain(BytesView key, uint64_t key_hash) const;
   bool is_cleared(BytesView key) const;
 
+  // These two start to load into the CPU cache what may_contain() and find_block() read first.
+  void prefetch_bloom_filter(uint64_t key_hash) const;
+  void prefetch_block_list() const;
+
   size_t get_block_count() const { return block_ends_.size() / sizeof(uint32_t); }
   // The only block that can have `key`. Requires: get_block_count() > 0.
   size_t find_block(BytesView key) const;
