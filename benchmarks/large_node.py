@@ -80,6 +80,14 @@ class Node:
         fields = Path(f"/proc/{self.process_id}/io").read_text().split()
         return int(fields[fields.index("write_bytes:") + 1])
 
+    def read_cpu_seconds(self) -> float:
+        fields = Path(f"/proc/{self.process_id}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    def read_peak_resident_mebibytes(self) -> int:
+        fields = Path(f"/proc/{self.process_id}/status").read_text().split()
+        return int(fields[fields.index("VmHWM:") + 1]) // 1024
+
     def count_device_reads(self) -> tuple[int, int]:
         """Returns their count and their bytes."""
         device = self.data_directory.stat().st_dev
@@ -120,11 +128,14 @@ def measure_reads(node: Node) -> None:
     node.measure_rate("point-read", seconds)  # Loads the indexes.
     for workload in ("point-read", "range-read"):
         first_count, first_bytes = node.count_device_reads()
+        first_cpu_seconds = node.read_cpu_seconds()
         rate = node.measure_rate(workload, seconds, "--scan-rows", 16)
+        cpu_seconds = node.read_cpu_seconds() - first_cpu_seconds
         last_count, last_bytes = node.count_device_reads()
         read_count = last_count - first_count
         print(
-            f"{workload}: {rate:.0f}/s, {read_count / rate / seconds:.2f} device reads each, "
+            f"{workload}: {rate:.0f}/s, each with {1e6 * cpu_seconds / rate / seconds:.0f} µs "
+            f"of CPU time and {read_count / rate / seconds:.2f} device reads "
             f"of {(last_bytes - first_bytes) / max(read_count, 1) / 1e3:.1f} kB"
         )
     print(f"fio: {measure_disk(node):.0f} reads/s")
@@ -188,6 +199,7 @@ def main() -> None:
             print(f"restart: first reads of {len(node.list_tables())} tables after {seconds:.1f} s")
         for step in node.options.steps:
             STEPS[step](node)
+        print(f"peak resident size: {node.read_peak_resident_mebibytes()} MiB")
 
 
 if __name__ == "__main__":
