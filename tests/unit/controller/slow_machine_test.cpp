@@ -1,5 +1,6 @@
 // A machine that stays slower than its peers, in one resource.
 
+#include "roles/controller/controller.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -7,16 +8,18 @@ namespace {
 
 constexpr int64_t kLowBytesPerSecond = 500'000;
 
+ClusterOptions make_options() {
+  ClusterOptions options{.machines = std::vector<MachineLayout>(4, {kStatelessOnly})};
+  options.machines.insert(options.machines.end(), 4, {kLogOnly});
+  options.machines.insert(options.machines.end(), 3, {kStorageOnly});
+  options.world.network.min_latency = 800us;
+  options.world.network.max_latency = 1200us;
+  return options;
+}
+
 class SlowMachine : public ClusterFixture {
  protected:
-  SlowMachine() {
-    ClusterOptions options{.machines = std::vector<MachineLayout>(4, {kStatelessOnly})};
-    options.machines.insert(options.machines.end(), 4, {kLogOnly});
-    options.machines.insert(options.machines.end(), 3, {kStorageOnly});
-    options.world.network.min_latency = 800us;
-    options.world.network.max_latency = 1200us;
-    start_cluster(options);
-  }
+  SlowMachine() { start_cluster(make_options()); }
 
   void expect_one_move(const Process& node, RoleKind role, size_t expected_recovery_count) {
     get_world().run_for(20s);
@@ -88,6 +91,21 @@ TEST_F(SlowMachine, RecoveryAvoidsASlowLinkOnceAResetNodeReturns) {
   get_network().reset_connections(cluster->find_role(RoleKind::log));
   EXPECT_LT(run_transactions(5s), 500ms);
   EXPECT_EQ(recovery_count, 1);
+}
+
+using BrieflySlowMachine = ClusterFixture;
+
+// The node is slow for longer than slow_machine_period, and fast again before its move is due.
+TEST_F(BrieflySlowMachine, KeepsItsRoles) {
+  ClusterOptions options = make_options();
+  options.roles.controller->placement_improvement_delay = 30s;
+  start_cluster(options);
+  Process& node = cluster->find_role(RoleKind::sequencer);
+  node.set_cpu_slowdown(3);
+  get_world().run_for(40s);
+  node.set_cpu_slowdown(1);
+  get_world().run_for(90s);
+  EXPECT_EQ(recovery_count, 0);
 }
 
 }  // namespace

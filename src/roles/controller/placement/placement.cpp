@@ -204,6 +204,12 @@ void Placement::raise_penalties(const std::map<Address, uint32_t>& penalties) {
   }
 }
 
+void Placement::restrict_avoided_nodes(const std::vector<NodeInfo>& nodes) {
+  for (auto& [id, candidate] : candidates_) {
+    candidate.is_avoided &= std::ranges::count(nodes, id, &NodeInfo::id) > 0;
+  }
+}
+
 bool Placement::is_shared(NodeId node) const {
   const auto entry = candidates_.find(node);
   return entry != candidates_.end() && entry->second.load > kBusyRoleLoad;

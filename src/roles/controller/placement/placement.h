@@ -61,6 +61,9 @@ class Placement {
   // Gives the node at each address at least that penalty.
   void raise_penalties(const std::map<Address, uint32_t>& penalties);
 
+  // Avoids only those slow nodes that are among `nodes`. Requires: no role has been added.
+  void restrict_avoided_nodes(const std::vector<NodeInfo>& nodes);
+
   // Accounts for a role that is running already.
   void add_role(const PlacedRole& role);
 

@@ -27,6 +27,13 @@ std::set<NodeId> list_generation_nodes(const ClusterView& view) {
   return nodes;
 }
 
+void add_generation_roles(const ClusterView& view, Placement& placement) {
+  for (const PlacedRole& role :
+       list_roles(view.get_generation().log_groups, view.transaction_roles)) {
+    placement.add_role(role);
+  }
+}
+
 // Returns nothing unless an avoided node is still slow, and would lose a role to `proposed_roles`.
 std::optional<std::string> describe_slow_node(const NodeRegistry& registry, const ClusterView& view,
                                               const GenerationRoles& proposed_roles) {
@@ -160,10 +167,7 @@ bool PlacementReview::is_isolated(const RoleInstance& proxy) {
 
 Placement PlacementReview::make_placement(const ClusterView& view) const {
   Placement placement(registry_, view.state.configuration, controller_);
-  for (const PlacedRole& role :
-       list_roles(view.get_generation().log_groups, view.transaction_roles)) {
-    placement.add_role(role);
-  }
+  add_generation_roles(view, placement);
   return placement;
 }
 
@@ -196,7 +200,12 @@ bool PlacementReview::is_move_justified(const ClusterView& view, const Placement
     return record != nullptr && record->is_busy && current.is_shared(node);
   });
   if (has_busy_node) return true;
+  // A node that was found slow since the start justifies a move only while it stays slow.
   Placement as_at_start(registry_, view.state.configuration, controller_);
+  as_at_start.restrict_avoided_nodes(initial_avoided_nodes_);
+  Placement running(registry_, view.state.configuration, controller_);
+  running.restrict_avoided_nodes(initial_avoided_nodes_);
+  add_generation_roles(view, running);
   std::map<Address, uint32_t> penalties = initial_penalties_;
   const std::set<NodeId> used_nodes = list_generation_nodes(view);
   for (const NodeInfo& node : initial_avoided_nodes_) {
@@ -204,7 +213,7 @@ bool PlacementReview::is_move_justified(const ClusterView& view, const Placement
   }
   as_at_start.raise_penalties(penalties);
   return as_at_start.place_generation(random_).is_ok() &&
-         as_at_start.get_cost().contention < current.get_cost().contention;
+         as_at_start.get_cost().contention < running.get_cost().contention;
 }
 
 std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {
