@@ -27,14 +27,22 @@ void ClientBalancer::record_batch(uint64_t request_count, uint64_t total_request
   const double mean_count = static_cast<double>(total_count) / static_cast<double>(proxy_count);
   const bool is_busy = own_count > seconds * min_requests_per_second_;
   redirected_fraction_ = is_busy ? 1 - mean_count / own_count - kToleratedExcess : 0;
+  decisions_.clear();
+  // A pseudorandom start rounds the number of redirected connections without a bias.
+  const uint64_t hash = compute_checksum(encode_big_endian(total_request_count));
+  redirection_credit_ = static_cast<double>(hash) * 0x1p-64;
 }
 
-// A hash gives each connection one chance in a period, whatever its rate of requests.
-bool ClientBalancer::should_redirect(uint64_t connection_id) const {
+// Each connection has one chance in a period, whatever its rate of requests. With an independent
+// draw for each, the number of redirected connections would vary by more than a small excess.
+bool ClientBalancer::should_redirect(uint64_t connection_id) {
   if (redirected_fraction_ <= 0) return false;
-  const uint64_t hash =
-      compute_checksum(encode_big_endian(connection_id), period_start_.time_since_epoch().count());
-  return static_cast<double>(hash) < redirected_fraction_ * 0x1p64;
+  const auto [decision, is_new] = decisions_.try_emplace(connection_id, false);
+  if (!is_new) return decision->second;
+  redirection_credit_ += redirected_fraction_;
+  if (redirection_credit_ < 1) return false;
+  redirection_credit_ -= 1;
+  return decision->second = true;
 }
 
 }  // namespace cirrus::read_version_proxy

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/hash_map.h"
 #include "base/time.h"
 
 namespace cirrus::read_version_proxy {
@@ -20,7 +21,8 @@ class ClientBalancer {
   void record_batch(uint64_t request_count, uint64_t total_request_count, size_t proxy_count,
                     Instant now);
 
-  bool should_redirect(uint64_t connection_id) const;
+  // The answer for a connection stays the same until the end of the period.
+  bool should_redirect(uint64_t connection_id);
 
  private:
   double min_requests_per_second_;
@@ -28,6 +30,9 @@ class ClientBalancer {
   uint64_t period_request_count_ = 0;
   uint64_t earlier_total_request_count_ = 0;  // At period_start_.
   double redirected_fraction_ = 0;
+  // Each new connection of the period adds `redirected_fraction_`, and a redirection takes 1.
+  double redirection_credit_ = 0;
+  HashMap<uint64_t, bool> decisions_;  // By connection id, in this period.
 };
 
 }  // namespace cirrus::read_version_proxy

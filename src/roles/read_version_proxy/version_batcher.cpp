@@ -143,7 +143,7 @@ void VersionBatcher::release_requests(const Batch& batch) {
 }
 
 void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply,
-                                        const ClientBalancer& balancer) {
+                                        ClientBalancer& balancer) {
   query->collect_replies();
   for (Request& request : requests) {
     if (reply.is_ok()) {

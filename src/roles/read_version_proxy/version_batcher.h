@@ -50,7 +50,7 @@ class VersionBatcher {
   };
 
   struct Batch {
-    void send_result(const Result<CommittedVersionReply>& reply, const ClientBalancer& balancer);
+    void send_result(const Result<CommittedVersionReply>& reply, ClientBalancer& balancer);
 
     std::vector<Request> requests;
     VersionFuture result;
