@@ -241,6 +241,27 @@ TEST_F(StalledMember, JoinerThatFailsEachVerificationIsReplaced) {
   EXPECT_FALSE(is_member(joiner));
 }
 
+// Between its checkpoints, the joiner tries to replay the logs into an empty copy.
+TEST_F(StalledMember, FailedReplayDoesNotResetTheFailedVerifications) {
+  Process& joiner = start_slow_joiner(10s);
+  joiner.get_device().choose_read_fault = [](const std::string& path) {
+    return path.starts_with("storage/engine-") ? ReadFault::flipped_bit : ReadFault::none;
+  };
+  const auto replay_count = std::make_shared<size_t>(0);
+  cluster->get_world().get_trace().add_observer([replay_count](const TraceEvent& event) {
+    *replay_count += event.name == "storage_trimmed" ? 1 : 0;
+  });
+  // Three attempts take 32 s, and the stall counts from the end of the third.
+  run_for(45s);
+  ASSERT_GT(*replay_count, 0);
+  for (const auto& [id, report] : cluster->inspect().reports) {
+    if (report.node.address != joiner.get_address()) continue;
+    EXPECT_GT(report.storage.value().rebuild_stall, 10s);
+    return;
+  }
+  FAIL() << "the joiner does not report";
+}
+
 TEST_F(StalledMember, JoinerWithABrieflyFullDiskStays) {
   Process& joiner = start_slow_joiner(70s);
   forbid_membership_changes();

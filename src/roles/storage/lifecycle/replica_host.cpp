@@ -28,7 +28,8 @@ void ReplicaHost::open_replica(const StoredReplica& stored) {
   lifecycle_.record_stored_engine(store_.get_engine_id());
   lifecycle_.record_open();
   refusing_service_.reset();
-  end_rebuild();
+  last_rebuild_ = std::exchange(rebuild_, std::nullopt);
+  opened_version_ = stored.marker.version;
   readable_ranges_.clear();
   continuation_ = {};
   replica_ = std::make_unique<Replica>(context_, options_, stored, former_copies_);
@@ -92,6 +93,11 @@ Task<> ReplicaHost::handle_next_failure() {
                   : durable_version);
   CopyDescription description = replica_->describe_copy();
   close_replica();
+  // A replay that fails at its start must not give the rebuild its three attempts again.
+  if (last_rebuild_.has_value() && error.code == ErrorCode::stream_trimmed &&
+      durable_version == opened_version_) {
+    track_rebuild().inherit_failures(*last_rebuild_);
+  }
 
   if (error.code == ErrorCode::operation_cancelled) {
     // Like a diverged copy, it must not retry the logs of the team.

@@ -42,7 +42,7 @@ class ReplicaHost {
 
   // Returns the progress of the current rebuild, which starts now if there is none.
   RebuildProgress& track_rebuild();
-  void end_rebuild() { rebuild_.reset(); }
+  void end_rebuild() { rebuild_ = last_rebuild_ = std::nullopt; }
 
   // These functions require a view.
   bool is_lossy_recovery_pending() const;
@@ -89,6 +89,8 @@ class ReplicaHost {
   ReplicaLifecycle& lifecycle_;
   FormerCopyService former_copies_{context_.runtime.get_disk()};
   std::optional<RebuildProgress> rebuild_;
+  std::optional<RebuildProgress> last_rebuild_;  // The one that has produced the open copy.
+  Version opened_version_ = 0;
   uint64_t rebuild_count_ = 0;
   std::vector<KeyRange> readable_ranges_;
   ContinueRowsMessage continuation_;

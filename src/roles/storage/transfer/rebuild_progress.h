@@ -16,6 +16,11 @@ class RebuildProgress {
  public:
   explicit RebuildProgress(Instant now) : progress_time_(now) {}
 
+  // Continues `earlier`, whose copy has opened but could not read the logs.
+  void inherit_failures(const RebuildProgress& earlier) {
+    failed_attempts_ = earlier.failed_attempts_;
+  }
+
   void record_held_files(size_t file_count) { is_resuming_ = file_count > 0 && !has_failed_; }
 
   // Requires: the attempt has written no bytes yet.
