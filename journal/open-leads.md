@@ -96,17 +96,9 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
 | | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. LeakSanitizer reports leaks when opens race the stop (seen). |
 
-## The read version balancer is noisy at low rates
-
-`ProxyBalance.BusyReadVersionProxiesRedirectTheirExcessClients` failed at ba0adfaa, with 1.174 times the mean share against its limit of 1.15. At 8e9027ee, 16 seeds
-gave 1.04 to 1.13. Subtracting half a standard error from the excess gave 1.02 to 1.14, and halving the redirected fraction 1.02 to 1.15, so neither was kept.
-A redirected client draws among all proxies, the overloaded ones included; naming the least loaded one is untried.
-At f3270ba9, 40 seeds gave 1.025 to 1.127, with a median of 1.06. The test has ten clients for each proxy, so one client is a tenth of a share, and the 100 requests of a period
-vary by about as much. The balancer thus redirects on noise, and the limit lies in the tail of that distribution, probably for about one seed in a hundred.
-
 ## An accepted plan can depend on a version that no log synced
 
-`RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment/0` fails for 2 of the fixture's seeds 1 to 60 at f3270ba9 (29 and 41). In both, the logs lose power while they write an empty batch
+`RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment/0` failed for 2 of the fixture's seeds 1 to 60 at f3270ba9 (29 and 41). In both, the logs lose power while they write an empty batch
 that storage nodes have already received: the accepted plan's newest version is 200 ms above the version with which the logs return. The test then cuts the power of one team.
 
 | Seed | State once all nodes run | Why the plan stays void |
@@ -115,7 +107,9 @@ that storage nodes have already received: the accepted plan's newest version is 
 | 29 | Only the other team has it, and counts it as committed. | The new plan lists a loss for the first team, which nobody has accepted. |
 
 No acknowledged commit is lost, and the controller asks for a new `recover`. It cannot tell these logs from older disks, because the plan does not record which of its versions were known to be
-committed. The test's expectation thus holds only if the power loss falls between two batches. Either the test must wait for that, or the plan must record its committed version; neither is done.
+committed. The test's expectation thus holds only if the power loss falls between two batches, so it now waits for that.
+`PlanBeyondTheSyncedLogsLosesNothingIfATeamFailsDuringTheRecruitment` forces the other case, and checks that a second `recover` keeps every value. Both pass for the seeds 1 to 60.
+A plan that recorded its committed version could continue without that command; it is not built.
 
 ## The 20,000 seeds of 196a4ae4
 

@@ -221,6 +221,22 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     run_for(10ms);
   }
 
+  // Accepts a plan while no log node runs. Only the spare ones then return.
+  void lose_logs_and_then_team_during_recruitment() {
+    ProcessList spare_logs;
+    for (const auto& [id, report] : cluster->inspect().reports) {
+      Process* node = &cluster->get_process(report.node.address);
+      if (report.capabilities.log && std::ranges::count(logs, node) == 0)
+        spare_logs.push_back(node);
+    }
+    for (Process* log : spare_logs) log->lose_power();
+    for (Process* log : logs) log->lose_power();
+    ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+    for (Process* node : members) node->lose_power();
+    for (Process* log : spare_logs) log->restart();
+    run_for(45s);  // The controller resigns meanwhile.
+  }
+
   ProcessList list_all_members() const {
     ProcessList nodes = members;
     nodes.insert(nodes.end(), other_members.begin(), other_members.end());
@@ -348,17 +364,23 @@ TEST_P(LossForecastOfOneGroup, KeepsTheOnlyBatchThatAnOldLogLacks) {
 }
 
 TEST_P(LossForecastOfOneGroup, RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment) {
-  ProcessList spare_logs;
-  for (const auto& [id, report] : cluster->inspect().reports) {
-    Process* node = &cluster->get_process(report.node.address);
-    if (report.capabilities.log && std::ranges::count(logs, node) == 0) spare_logs.push_back(node);
+  wait_for_periodic_batch();
+  ASSERT_NO_FATAL_FAILURE(lose_logs_and_then_team_during_recruitment());
+  expect_values_after_all_nodes_return("new");
+}
+
+// The accepted plan ends at a batch that only the memory of the storage nodes holds.
+TEST_P(LossForecastOfOneGroup,
+       PlanBeyondTheSyncedLogsLosesNothingIfATeamFailsDuringTheRecruitment) {
+  wait_for_periodic_batch();
+  for (Process* log : logs) log->stall_disk(1s);
+  wait_for_periodic_batch();
+  ASSERT_NO_FATAL_FAILURE(lose_logs_and_then_team_during_recruitment());
+  for (Process* node : cluster->get_nodes()) {
+    if (!node->is_running()) node->restart();
   }
-  for (Process* log : spare_logs) log->lose_power();
-  for (Process* log : logs) log->lose_power();
-  ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
-  for (Process* node : members) node->lose_power();
-  for (Process* log : spare_logs) log->restart();
-  run_for(45s);  // The controller resigns meanwhile.
+  run_for(60s);
+  recover_with_losses(forecast_losses(false), false);
   expect_values_after_all_nodes_return("new");
 }
 
