@@ -36,6 +36,8 @@ Several decisions had relied on a registered node having reported its copy:
 The removal raises RocksDB's rate limit from 48 MiB/s to 1 GiB/s, but the simulated environment charged its bytes at the seed's lowest rate, which may be 4 KiB/s. That alone failed seed 530014456:
 the cluster had no other spare. Compactions during an opening are now charged in proportion to the requested rate, as the native engine's are; all later ones are charged as before.
 In exchange, slow openings are a fault of their own, for every engine: up to 4 s in a tenth of the restarts, and up to 40 s in 30% of the restarts during a `recover`.
+A second model reviewed this by reading. It found the correction justified and the restarts tested more strictly, but no fault left that slows the opening of a received checkpoint.
+A tenth of the permanent failures therefore also delay every opening for up to 90 s.
 
 ## Tests
 

@@ -184,6 +184,13 @@ void FaultInjector::fail_machine(const Machine& machine) {
   const std::string_view kind = context_.random.draw_element(kKinds);
   ++fault_count_;
   context_.world.log("FAULT", fmt::format("permanent {} of {}", kind, machine.zone));
+  // The repair begins after the failure timeout, and its joiners then open their checkpoints
+  // slowly.
+  if (context_.random.draw_boolean(0.1)) {
+    const Duration end_time = context_.world.get_time() + context_.random.draw_duration(10s, 90s);
+    for (Process* node : context_.cluster.get_nodes())
+      node->get_device().engine_opening_end_time = end_time;
+  }
   SimulatedNetwork& network = context_.world.get_network();
   if (kind == "isolation") network.isolate(machine.nodes);
   if (kind == "one_way_partition") {
