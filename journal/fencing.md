@@ -62,3 +62,6 @@ that committed in the restored history, of five:
 The client now applies both rules, with the conditions of 0.3.0 for the objection. Comparing membership numbers would be shorter, but a restored history that changes
 its coordinators overtakes the later one. Only the first view of a stream is checked, so a change of the coordinators makes no running client connect to all of them.
 A new client whose outdated file has a silent majority waits 0.6 s, as in 0.3.0.
+
+For a short time (a00dbdc9), `status` and `configure` wrote the coordinators that they had found to their cluster file without these checks. Clients of that file then committed in the
+restored history: 3 of 5 while the later one was down, and 1 of 5 while it ran. A command now connects a client at its end if it has found other coordinators, and only that client writes the file.

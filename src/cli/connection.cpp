@@ -4,6 +4,7 @@
 
 #include "cli/literal_arguments.h"
 #include "client/connection/revocation_follower.h"
+#include "client/database.h"
 #include "object_stores/threaded_object_store.h"
 #include "protocol/cluster_file_updater.h"
 #include "runtime/real/real_runtime.h"
@@ -25,6 +26,18 @@ ControllerDiscovery::ChangeCallback make_coordinator_writer(const std::string& p
     changed.incarnation = incarnation;
     updater->write_content_if_permitted(changed);
   };
+}
+
+// A session's discovery may follow a single restored coordinator, so only a client that has checked
+// the history of a view may write its coordinators. The command itself may have rewritten the file.
+Task<> refresh_cluster_file(const ClusterSession& session, const std::string& path) {
+  constexpr Duration kConnectTimeout = 2s;
+  const Result<ClusterFile> stored = read_cluster_file(path);
+  if (!stored.is_ok()) co_return;
+  Database database(session.runtime, *stored,
+                    {.transport = session.settings.transport,
+                     .on_cluster_file_change = make_coordinator_writer(path, *stored)});
+  static_cast<void>(co_await database.wait_until_connected(kConnectTimeout));
 }
 
 }  // namespace
@@ -90,10 +103,13 @@ Status run_with_cluster(const ConnectionOptions& options, const SessionFunction&
   runtime.set_minimum_severity(Severity::error);
   rpc::Transport transport(runtime, settings->transport);
   runtime.run(client::fetch_initial_revocations(transport, settings->cluster_file.coordinators));
-  ControllerDiscovery discovery(transport, settings->cluster_file,
-                                settings->on_cluster_file_change);
+  ControllerDiscovery discovery(transport, settings->cluster_file);
   ClusterSession session{runtime, transport, discovery, *settings};
-  return runtime.run(function(session));
+  Status status = runtime.run(function(session));
+  if (discovery.get_cluster_file().coordinators != settings->cluster_file.coordinators) {
+    runtime.run(refresh_cluster_file(session, options.cluster_file_path));
+  }
+  return status;
 }
 
 }  // namespace cirrus::cli

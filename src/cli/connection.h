@@ -29,8 +29,8 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options);
 struct ConnectionSettings {
   ClusterFile cluster_file;
   rpc::TransportOptions transport;
-  // Writes new coordinators to the operator's cluster file, which would otherwise stop working once
-  // the machines that it names have been replaced.
+  // For a Database. Writes new coordinators to the operator's cluster file, which would otherwise
+  // stop working once the machines that it names have been replaced.
   ControllerDiscovery::ChangeCallback on_cluster_file_change;
 };
 

@@ -145,6 +145,23 @@ def test_commands_write_new_coordinators_to_their_cluster_file(small_cluster, tm
     assert list(tmp_path.glob("operator.cluster*")) == [operator_file]
 
 
+def test_commands_keep_the_cluster_file_of_a_later_history(small_cluster, tmp_path):
+    """The file names one coordinator of a cluster that may have been restored, and two others."""
+    small_cluster.wait_until_healthy()
+    small_cluster.kill_nodes(*small_cluster.get_node_names())
+    small_cluster.start()
+    small_cluster.wait_until_healthy()
+    cluster_id = small_cluster.cluster_file.read_text().partition("@")[0]
+    last_port = small_cluster.base_port + small_cluster.PORT_COUNT - 1
+    addresses = [min(read_coordinators(small_cluster.cluster_file))]
+    addresses += [f"127.0.0.1:{port}" for port in (last_port - 1, last_port)]
+    later_file = tmp_path / "later.cluster"
+    later_file.write_text(f"{cluster_id}@{','.join(addresses)}\n")
+    for command in ("status", "configure"):
+        small_cluster.run(command, "-C", later_file)
+        assert read_coordinators(later_file) == set(addresses), command
+
+
 PAUSED_CLIENT = """
 import sys, fdb
 fdb.api_version(730)
