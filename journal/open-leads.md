@@ -110,6 +110,8 @@ No acknowledged commit is lost, and the controller asks for a new `recover`. It 
 committed. The test's expectation thus holds only if the power loss falls between two batches, so it now waits for that.
 `PlanBeyondTheSyncedLogsLosesNothingIfATeamFailsDuringTheRecruitment` forces the other case, and checks that a second `recover` keeps every value. Both pass for the seeds 1 to 60.
 A plan that recorded its committed version could continue without that command; it is not built.
+Another model reviewed the two tests. They check the values as strictly as before. For a power loss during a batch they no longer require the plan to continue unattended, which
+the manual does not promise either: a returning node that reveals a further loss voids a plan.
 
 ## The 20,000 seeds of 196a4ae4
 
