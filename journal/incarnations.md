@@ -47,6 +47,19 @@ These were rejected by reasoning, so they have no numbers.
 | After an unmarked restore beside a later history on other machines, only the restored one waited. No node of it ever registered with the later controller. | The controller that has recorded the fork reports it to the other one. |
 | One marked coordinator's snapshot was a generation later than all others. Only `recover --without-logs` remained, and it lost the tenant names although the earlier logs held them. | Under a pending restore, `force-coordinators` skips a state of which no running node has a log or a view. |
 
+## One coordinator of a later incarnation
+
+After an unmarked restore had served, a coordinator of an earlier `force-coordinators` returned. Its value had the later epoch, and a restored member of its set granted the claim. That recovery waited for logs
+that no disk had, and advised `recover --without-logs`. The restored controller refused the node for its epoch, and so never saw it as later. Which controller won decided whether the cluster served.
+
+| Option | Verdict |
+|---|---|
+| Coordinators refuse the claims of a forked history | A claim carries no value, and an ordinary claimant does not know the history before it. |
+| Fence the restored nodes, as a running descendant does | The later history cannot serve, so one stray node would choose it. |
+| Count refused nodes as evidence | Chosen. A refused later node makes the restored register record the fork. A claim waits for an operator if each majority has a refused coordinator of a forked history, because those refuse its writes anyway. |
+
+Tests: `OneCoordinatorOfALaterIncarnationCausesAWait`, which was an expected failure, and `ForkWithOneCoordinator.*`.
+
 ## Replaced tests
 
 The former tests required that the cluster choose the restored history by itself.
@@ -62,5 +75,4 @@ The former tests required that the cluster choose the restored history by itself
 ## Left open
 
 - A later node that the cluster meets before it has served stops the recovery only until that node has stopped and the controller has changed.
-- After an unmarked restore has served, one returning coordinator of a later incarnation is neither fenced nor recorded as a fork. Whether the cluster serves after a restart then depends on which controller wins.
 - `Operations.DelayedUndrainDoesNotUndoALaterDrain` drains the controller's node, and sends its next request once, during the handover. It failed on an earlier tree, probably for that reason, and passes unchanged.

@@ -32,7 +32,7 @@ Task<> NodeSessions::handle_register_node(RegisterNodeRequest request,
   Status admitted = co_await check_new_process(request.report);
   if (admitted.is_ok()) admitted = co_await check_previous_address(request.report);
   if (admitted.is_ok()) admitted = context_.registry.check_address(request.report);
-  if (admitted.is_ok()) admitted = history_guard_.check_node(request.report);
+  if (admitted.is_ok()) admitted = history_guard_.admit_node(request.report);
   if (admitted.has_error(ErrorCode::duplicate_node) ||
       admitted.has_error(ErrorCode::history_diverged)) {
     context_.runtime.log(Severity::warning, "node_refused", "{}", admitted.get_error().message);
@@ -132,7 +132,7 @@ void NodeSessions::handle_heartbeat(HeartbeatMessage message) {
 }
 
 Result<RelayReceipt> NodeSessions::handle_relayed_heartbeat(RelayedHeartbeatRequest request) {
-  const Status admitted = history_guard_.check_node(request.report);
+  const Status admitted = history_guard_.admit_node(request.report);
   if (admitted.has_error(ErrorCode::unavailable))
     context_.registry.record_deferred_report(request.report);
   CIRRUS_RETURN_IF_ERROR(admitted);

@@ -13,7 +13,7 @@ namespace cirrus::controller {
 class NodeSessions {
  public:
   NodeSessions(const ControllerContext& context, ViewPublisher& publisher,
-               const HistoryGuard& history_guard, const RecoveryStatus& recovery)
+               HistoryGuard& history_guard, const RecoveryStatus& recovery)
       : context_(context),
         publisher_(publisher),
         recovery_(recovery),
@@ -37,7 +37,7 @@ class NodeSessions {
   ControllerContext context_;
   ViewPublisher& publisher_;
   const RecoveryStatus& recovery_;
-  const HistoryGuard& history_guard_;
+  HistoryGuard& history_guard_;
 };
 
 }  // namespace cirrus::controller

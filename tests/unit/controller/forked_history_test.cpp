@@ -1,7 +1,5 @@
 // Two histories have served, because disks were restored without `cirruskv mark-restored`.
 
-#include <gtest/gtest-spi.h>
-
 #include "unit/controller/restore_plan.h"
 #include "unit/controller/single_history_fixture.h"
 #include "unit/quarantined_files.h"
@@ -180,24 +178,41 @@ TEST_F(ForkedHistory, MarksRecoverTheCommitsThatALaterIncarnationHasFenced) {
   expect_restored_value();
 }
 
-using ForkedHistoryKnownIssue = ForkedHistory;
-
-// The cluster should record the fork and wait. It keeps its commits either way.
-TEST_F(ForkedHistoryKnownIssue, OneCoordinatorOfALaterIncarnationCausesNoWait) {
+TEST_F(ForkedHistory, OneCoordinatorOfALaterIncarnationCausesAWait) {
   late_nodes = {cluster->add_machine({kStatelessOnly}).nodes[0]};
   get_world().run_for(5s);
   ASSERT_NO_FATAL_FAILURE(begin_incarnation({coordinators[0], late_nodes[0]}));
   ASSERT_NO_FATAL_FAILURE(restore_and_commit());
   late_nodes[0]->restart();
-  bool has_always_waited = true;
   for (int count = 0; count < 5; ++count) {
     get_world().run_for(30s);
-    has_always_waited &= is_waiting_for_operator(coordinators);
+    EXPECT_TRUE(is_waiting_for_operator(coordinators)) << count;
     for (Process* node : cluster->get_nodes()) node->restart();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_always_waited), "has_always_waited");
   expect_restored_value_after_remedy();
 }
+
+// The cluster meets that coordinator while a generation runs, or during the recovery of a restart.
+class ForkWithOneCoordinator : public ForkedHistory, public testing::WithParamInterface<bool> {};
+
+TEST_P(ForkWithOneCoordinator, IsRecordedAndNeverAdvisesToGiveUpTheLogs) {
+  late_nodes = {cluster->add_machine({kStatelessOnly}).nodes[0]};
+  get_world().run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(begin_incarnation({coordinators[0], late_nodes[0]}));
+  ASSERT_NO_FATAL_FAILURE(restore_and_commit());
+  for (Process* node : GetParam() ? cluster->get_nodes() : late_nodes) node->restart();
+  for (int count = 0; count < 60; ++count) {
+    get_world().run_for(500ms);
+    for (const std::string& problem : fetch_status_at(coordinators).problems)
+      ASSERT_EQ(problem.find("--without-logs"), std::string::npos) << count << ": " << problem;
+  }
+  late_nodes[0]->crash();
+  get_world().run_for(30s);
+  EXPECT_TRUE(is_waiting_for_operator(coordinators));
+  expect_restored_value_after_remedy();
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutRestart, ForkWithOneCoordinator, testing::Bool());
 
 }  // namespace
 }  // namespace cirrus::simulator

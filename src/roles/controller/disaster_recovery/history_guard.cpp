@@ -54,6 +54,17 @@ void HistoryGuard::add_handlers(rpc::Service& service) {
   service.add_handler(this, &HistoryGuard::handle_report_fork);
 }
 
+Status HistoryGuard::admit_node(const NodeReport& report) {
+  refused_coordinators_.erase(report.node.id);
+  const Status status = check_node(report);
+  if (status.is_ok()) return status;
+  if (contains_node(context_.store.get_membership().coordinators, report.node.id))
+    refused_coordinators_[report.node.id] = report.history_position;
+  if (is_later_node(report) && !report.history_position.lineage.is_pending())
+    examined_node_ = report;
+  return status;
+}
+
 Status HistoryGuard::check_node(const NodeReport& report) const {
   const ClusterState& state = context_.store.get_state();
   if (state.instance_id == 0) return {};
@@ -96,7 +107,7 @@ void HistoryGuard::reconcile_nodes() {
   if (has_operator_decided) examined_node_.reset();
   std::vector<NodeId> nodes;
   for (const auto& [node, record] : context_.registry.get_records()) {
-    if (!check_node(record.report).is_ok() ||
+    if (!admit_node(record.report).is_ok() ||
         (has_operator_decided && !context_.registry.is_alive(record) &&
          is_later_node(record.report))) {
       nodes.push_back(node);
@@ -119,8 +130,12 @@ const NodeReport* HistoryGuard::find_later_node() const {
 bool HistoryGuard::has_history_forked(const NodeReport& later_node) const {
   const HistoryPosition own = context_.store.get_state().history.get_position();
   const HistoryPosition& other = later_node.history_position;
-  if (own.lineage.is_pending() || own.lineage.get_id() != other.lineage.get_id()) return false;
-  return publisher_.get_view() != nullptr || other.point.timeline < own.point.timeline;
+  if (own.lineage.is_pending()) return false;
+  const bool has_served = publisher_.get_view() != nullptr;
+  if (own.lineage.get_id() == other.lineage.get_id())
+    return has_served || other.point.timeline < own.point.timeline;
+  return !other.lineage.is_pending() &&
+         compare_incarnations(own.lineage, own.point.timeline, other.lineage) == must_fence;
 }
 
 bool HistoryGuard::is_claim_superseded() const {
@@ -132,6 +147,23 @@ bool HistoryGuard::is_claim_superseded() const {
   });
 }
 
+// A coordinator of a forked history grants claims, but refuses every write of the claimed value.
+Status HistoryGuard::check_coordinators() const {
+  const VoterSet& members = context_.store.get_membership().coordinators;
+  size_t voter_count = members.size();
+  for (const NodeInfo& member : members) {
+    const auto refused = refused_coordinators_.find(member.id);
+    if (refused == refused_coordinators_.end()) continue;
+    HistoryPosition position = refused->second;
+    position.point.version = position.point.timeline;
+    if (compare_with_history(position, context_.store.get_state().history) == must_fence &&
+        --voter_count < get_majority_size(members.size())) {
+      return make_fork_error(member.address);
+    }
+  }
+  return {};
+}
+
 // Another controller may have published since the claim. The next claim then reads its generation,
 // so only a register that has really lost a write fails this check in every attempt.
 Status HistoryGuard::check_register() const {
@@ -140,7 +172,7 @@ Status HistoryGuard::check_register() const {
     return make_fork_error(state.conflicting_coordinators.front());
   }
   const NodeReport* report = find_later_node();
-  if (report == nullptr) return {};
+  if (report == nullptr) return check_coordinators();
   CIRRUS_PROBE("a node knows a newer generation than the claimed register");
   return make_error(ErrorCode::unavailable,
                     "node {} knows generation {}, but the register ends at generation {} and lacks "

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -23,29 +24,33 @@ class HistoryGuard {
   void add_handlers(rpc::Service& service);
 
   // Fails with history_diverged if the published view excludes the node for good, and with
-  // unavailable if only the claimed value excludes it.
-  Status check_node(const NodeReport& report) const;
+  // unavailable if only the claimed value excludes it. A refused node still counts as evidence of a
+  // fork.
+  Status admit_node(const NodeReport& report);
 
   // Requires: a published view.
   bool may_take_view(const NodeReport& report) const;
 
-  // Removes the nodes that fail check_node(). They have registered before the last claim.
+  // Removes the nodes that fail admit_node(). They have registered before the last claim.
   void reconcile_nodes();
 
   // Returns the report of a node that has seen a published state which the register lacks, or null.
   const NodeReport* find_later_node() const;
 
-  // Whether `later_node` proves that two histories of one incarnation have served. Otherwise the
+  // Whether `later_node` proves that two histories have served. Otherwise the
   // register may only be outdated, and a write would give it the newest stamp.
   bool has_history_forked(const NodeReport& later_node) const;
 
   // Whether a coordinator has stored a later claimant's value, such as that of a forced change.
   bool is_claim_superseded() const;
 
-  // Fails if find_later_node() has a result, or if the register records a fork.
+  // Fails if find_later_node() has a result, if the register records a fork, or if every majority
+  // of its coordinators has a node of a forked history.
   Status check_register() const;
 
  private:
+  Status check_node(const NodeReport& report) const;
+  Status check_coordinators() const;
   Task<> monitor_nodes();
   Task<> inform_superseded_coordinators();
   Task<bool> inform_coordinator(NodeInfo node, RegisterValue value);
@@ -59,8 +64,9 @@ class HistoryGuard {
   ControllerContext context_;
   const ViewPublisher& publisher_;
   IncarnationId incarnation_id_ = 0;  // Of the register, at the last reconcile_nodes().
-  // Of the last later node that examine_node() has found. It need not have registered.
+  // Of the last later node that was examined or refused. It need not have registered.
   std::optional<NodeReport> examined_node_;
+  std::map<NodeId, HistoryPosition> refused_coordinators_;
   // They are informed even if they have been replaced since, because they may run another history.
   std::set<NodeInfo> unregistered_members_;
   TaskGroup tasks_;

@@ -162,7 +162,8 @@ Task<> Recovery::stop_generation() {
   const std::shared_ptr<const ClusterView> view = context_.views.get();
   if (view != nullptr) view_fence.emplace(context_, view->get_generation(), source_failures_);
   const NodeReport* node = history_guard_.find_later_node();
-  if (state.conflicting_coordinators.empty() && history_guard_.has_history_forked(*node)) {
+  if (state.conflicting_coordinators.empty() && node != nullptr &&
+      history_guard_.has_history_forked(*node)) {
     state.conflicting_coordinators = {node->node.address};
     // The next attempt repeats a write that fails.
     static_cast<void>(co_await context_.store.write(std::move(state)));
