@@ -34,10 +34,20 @@ Of the first 400 seeds of `lost-disks`, 9 failed. The first version had been run
 
 If the first copy of a new team is damaged only outside its rows (1 of 600 seeds), the team still needs the acceptance of a loss, which affects no tenant.
 
+## More teams, instants and former copies
+
+`restore` now draws up to three teams and six instants, and `lost-disks` also loses a team while its last member joins another. Of 2,000 and 500 seeds, 4 failed.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A plan called current logs old, and listed a team that the logs held (1 of 500 `lost-disks`). Its acceptance would have failed. | A recovery completed while the planning waited for the fenced logs. The plan took its generation from the new register, so the check for a changed generation passed. | It has the generation whose logs were fenced, and the controller plans again: `ShowsNoPlanOfAGenerationThatARecoveryHasReplacedMeanwhile`. |
+| The copies waited until the deadline (3 of 2,000 `restore`). | The register listed a generation whose logs every snapshot had deleted. The listing advised `--without-logs`, but the simulated operator looked for that advice only before its first command. | The operator follows it. The oracle still rejects the loss of a row that a present log holds. |
+| The same, after a restart during the command (1 of 300 later `restore` seeds). | A second `recover` said that every team had a replica, because waiting copies are complete. The first had advised ids that accept nothing. | `recover` plans for a team that has not resumed, and advises `--without-logs`. The operator also acts on a suspended team. |
+
 ## What it does not check
 
 - A loss that names a tenant permits the loss of any earlier row of it that no present disk holds. The listed number of seconds is not compared.
-- Quarantined copies do not count as present, and the rows of dropped ranges only as the base of later commits.
+- Quarantined copies count as present only with their `former-copy` file, and the rows of dropped ranges only as the base of later commits.
 - Logs count for a copy if they continue its own stream, or all streams. The second case covers [moved rows](moved-rows.md).
 - A rollback that no present disk reveals needs no `recover`, so its rows are exempt from the listing.
 

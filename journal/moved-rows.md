@@ -71,6 +71,18 @@ acceptance of that loss if its node cannot serve it. Tests: `OutdatedLastCopy.*`
 | `FormerCopyChoice.SuppliesOnlyRangesThatNoOtherCopyHolds` required the older copy. | Its successor requires the newer one, and the own copy at equal versions. |
 | `UnreadableLastCopy.KeepsItsSeededTeamSuspended` removed the files before the plan, which the continuation now notices. | It removes them when the team is created. `VoidsThePlanThatWouldContinueIt` has the former order. |
 
+The first version continued the own copies, and then chose former ones. If the same node was picked for moved rows, its former copy counted as unusable although a teammate had those rows too, and the
+team stayed blocked (2 of 400 `lost-disks` seeds). The choice now compares two complete predictions.
+
+The copy of an abandoned team went into quarantine without a description, so a second loss emptied its rows (`AbandonedLastCopy.*`). It is now a former copy too. Describing it only while
+its ranges lack replicas would cost a round of confirmations, and each new team lacks them at that time.
+
+### Slow disks
+
+A scan that timed out after 2 s ended its chain, and a node that did not list its former copies in 2 s had none. Both gave a listed loss for a present disk (`OfAMovedShardIsNoLossWhileTheLogsAreSlow`).
+Each log now reports the versions that it serves. If a running one has the next version, the scan waits 10 s, and then the plan waits and names that node. So it does for a silent node that has reported
+quarantined data. Waiting for every silent log or node would let absent disks block the plan.
+
 ### Removed teams
 
 The teams to scan came from the metadata, the copies and the `RemoveTeam` deltas. The metadata's log group may have trimmed such a delta while another group retains the team's stream.

@@ -40,7 +40,10 @@ struct ContinueFormerCopyMessage {
 
 struct LoggedStreams {
   std::vector<StreamId> streams;  // Sorted.
-  CIRRUS_FIELDS((1, streams));
+  // The log serves the versions in (begin_version, end_version]. Both are 0 if it is damaged.
+  Version begin_version = 0;
+  Version end_version = 0;
+  CIRRUS_FIELDS((1, streams), (2, begin_version), (3, end_version));
 };
 
 // Asks a log for the streams of its durable entries. The reply may include trimmed ones.

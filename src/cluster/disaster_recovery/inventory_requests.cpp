@@ -10,17 +10,26 @@ constexpr Duration kTenantListTimeout = 10s;
 
 }  // namespace
 
-// A node scans its quarantine directories for this reply, so a hung disk offers no former copy.
-Task<> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies) {
+// A node lists its data directory for this reply, so a hung disk gives none.
+Task<Status> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies) {
   CallSet<NodeId, FormerCopies> calls(transport.get_runtime(), kReplyTimeout);
   for (const auto& [node, copy] : copies) {
     calls.add(node,
               transport.call(copy.holder.node.get_storage_endpoint(), ListFormerCopiesRequest{}));
   }
+  Status status;
   while (auto completion = co_await calls.read_next()) {
-    if (completion->result.is_ok())
-      copies.at(completion->key).former_copies = std::move(completion->result->copies);
+    SurveyedCopy& copy = copies.at(completion->key);
+    if (completion->result.is_ok()) {
+      copy.former_copies = std::move(completion->result->copies);
+    } else if (copy.has_quarantined_data) {
+      status = make_error(
+          ErrorCode::unavailable,
+          "storage node {} to list its quarantined copies ({}); stop it if it hangs",
+          copy.holder.node.address.to_string(), completion->result.get_error().to_string());
+    }
   }
+  co_return status;
 }
 
 Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopySurvey& copies,

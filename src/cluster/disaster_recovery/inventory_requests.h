@@ -14,8 +14,9 @@ Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopySurvey& copi
                                      DescribeCopyRequest request,
                                      std::set<NodeId> nodes_to_close = {});
 
-// Sets the former copies of each node of `copies` that answers.
-Task<> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies);
+// Sets the former copies of each node of `copies` that answers. Fails if a node with quarantined
+// data does not.
+Task<Status> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies);
 
 // Returns the request for the tenants whose creation `metadata` lacks.
 ListKnownTenantsRequest make_tenant_request(const Metadata& metadata);

@@ -127,10 +127,10 @@ std::vector<StreamSegment> list_segments(const SalvageSources& sources, const St
   }
 }
 
-void predict_continued_rows(const Metadata& metadata, const ClusterState& state,
-                            const StreamScans& scans, CopySurvey& survey,
-                            RowContinuations& continuations) {
+RowContinuations predict_continued_rows(const Metadata& metadata, const ClusterState& state,
+                                        const StreamScans& scans, CopySurvey& survey) {
   const SalvageSources sources(metadata, state, survey);
+  RowContinuations continuations;
   for (const OutdatedRows& rows : list_outdated_rows(sources)) {
     CopyDescription& copy = survey.at(rows.node).description;
     for (const KeyRange& range : split_at_moves(rows.range, metadata, scans, copy)) {
@@ -146,6 +146,7 @@ void predict_continued_rows(const Metadata& metadata, const ClusterState& state,
       message.segments.insert(message.segments.end(), segments.begin(), segments.end());
     }
   }
+  return continuations;
 }
 
 // Adds the ranges for which `former` may become the source.
@@ -179,19 +180,12 @@ StreamScanPlan plan_stream_scans(const SalvageSources& sources) {
   return plan;
 }
 
-// A former copy displaces its node's own copy, so it must be better than the continued own copies.
 RowContinuations predict_best_sources(const Metadata& metadata, const ClusterState& state,
                                       const StreamScans& scans, CopySurvey& survey) {
-  RowContinuations continuations;
-  predict_continued_rows(metadata, state, scans, survey, continuations);
-  choose_former_copies(metadata, state, survey);
-  const auto has_former_source = [&](const auto& entry) {
-    return survey.at(entry.first).former_copy_id.has_value();
-  };
-  if (std::ranges::none_of(survey, has_former_source)) return continuations;
-  std::erase_if(continuations, has_former_source);
-  predict_continued_rows(metadata, state, scans, survey, continuations);
-  return continuations;
+  choose_former_copies(metadata, state, survey, [&](CopySurvey& candidate) {
+    predict_continued_rows(metadata, state, scans, candidate);
+  });
+  return predict_continued_rows(metadata, state, scans, survey);
 }
 
 }  // namespace cirrus

@@ -118,6 +118,12 @@ std::string format_plan(const RecoveryPlan& plan) {
 }
 
 std::string format_acceptance_advice(const RecoveryPlan& plan, bool may_omit_log_groups) {
+  const auto waits_for_logs = [](const LossReport& loss) { return !loss.waiting_copies.empty(); };
+  // No id accepts such a loss, and the plan without those logs has other ids.
+  if (!may_omit_log_groups && std::ranges::any_of(plan.losses, waits_for_logs)) {
+    return "If the logs for which copies wait are lost for good, list the remaining losses with\n"
+           "  cirruskv recover --without-logs\n";
+  }
   std::string ids;
   for (const LossReport& loss : plan.losses) ids += fmt::format(" {:08x}", loss.id);
   return fmt::format(

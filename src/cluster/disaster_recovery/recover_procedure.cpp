@@ -139,6 +139,8 @@ class RecoverProcedure {
     } else if (outcome_.new_cluster_file.has_value()) {
       write_output_("The recovery has completed with all logs.\n");
       co_return false;
+    } else if (!find_blocked_teams(*status).empty()) {
+      write_output_("A team has not resumed since the last plan.\n");
     } else if (!options_.may_omit_log_groups || view->state.generations.size() == 1) {
       co_return make_error(ErrorCode::invalid_argument,
                            "the cluster is not recovering, and every team has a replica");

@@ -72,7 +72,8 @@ std::vector<HeldRange> compare_former_ranges(const SalvageSources& sources,
   return parts;
 }
 
-void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey) {
+void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey,
+                          const RowPredictor& predict_rows) {
   // It refers to `survey`. The loops below do not use its newest version, which becomes outdated.
   const SalvageSources sources(metadata, state, survey);
   // Only with current logs can a team gain replicas before the loss is accepted.
@@ -86,18 +87,27 @@ void choose_former_copies(const Metadata& metadata, const ClusterState& state, C
                          index);
     }
   }
+  const auto predict_sources = [&] {
+    CopySurvey predicted = survey;
+    if (predict_rows) predict_rows(predicted);
+    return SalvageSources(metadata, state, predicted).find_sources(true);
+  };
   for (const auto& [version, node, index] : candidates) {
     SurveyedCopy& copy = survey.at(node);
     if (copy.former_copy_id.has_value() || is_needed_by_team(sources, node, min_following_count))
       continue;
-    const RangeMap<RangeSource> best_sources = sources.find_sources(true);
     const FormerCopy& former = copy.former_copies[index];
+    std::vector<HeldRange> ranges =
+        compare_former_ranges(sources, sources.find_sources(true), former.description);
+    if (std::ranges::none_of(ranges, &HeldRange::is_complete)) continue;
+    const RangeMap<RangeSource> previous_sources = predict_sources();
     CopyDescription own_description = std::exchange(copy.description, former.description);
-    copy.description.ranges = compare_former_ranges(sources, best_sources, former.description);
-    if (improves_sources(best_sources, sources.find_sources(true))) {
+    copy.description.ranges = std::move(ranges);
+    copy.former_copy_id = former.id;
+    if (improves_sources(previous_sources, predict_sources())) {
       CIRRUS_PROBE("a salvage chooses a quarantined copy of a former team");
-      copy.former_copy_id = former.id;
     } else {
+      copy.former_copy_id.reset();
       copy.description = std::move(own_description);
     }
   }

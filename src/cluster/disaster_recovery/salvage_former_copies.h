@@ -3,6 +3,8 @@
 // A quarantined FormerCopy is a source of the ranges for which no other copy is as new. A node
 // serves one copy, so a chosen one replaces its node's own copy in the survey.
 
+#include <functional>
+
 #include "cluster/disaster_recovery/salvage_sources.h"
 
 namespace cirrus {
@@ -16,9 +18,14 @@ std::vector<HeldRange> compare_former_ranges(const SalvageSources& sources,
                                              const RangeMap<RangeSource>& best_sources,
                                              const CopyDescription& former);
 
+// Adds to a survey the rows that its copies would hold after reading the logs.
+using RowPredictor = std::function<void(CopySurvey&)>;
+
 // Chooses former copies, newest first. One is chosen only if it improves the source of a range, and
 // if other nodes supply all rows and tenants of its node's own copy at the same or a later version.
-// Its other ranges count as incomplete.
-void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey);
+// Both conditions count the rows of `predict_rows`. The ranges for which another copy is as new
+// count as incomplete.
+void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey,
+                          const RowPredictor& predict_rows = {});
 
 }  // namespace cirrus

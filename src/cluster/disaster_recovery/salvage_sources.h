@@ -18,6 +18,7 @@ struct SurveyedCopy {
   std::vector<FormerCopy> former_copies;
   // Set if choose_former_copies() has replaced `description` by that of this former copy.
   std::optional<uint64_t> former_copy_id;
+  bool has_quarantined_data = false;  // By the node's last report.
 };
 
 // The running storage nodes.

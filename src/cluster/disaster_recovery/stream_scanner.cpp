@@ -1,7 +1,5 @@
 #include "cluster/disaster_recovery/stream_scanner.h"
 
-#include <limits>
-
 #include "cluster/call_set.h"
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/mutation.h"
@@ -10,7 +8,9 @@
 namespace cirrus {
 namespace {
 
-constexpr Duration kBatchTimeout = 2s;
+constexpr Duration kReplyTimeout = 2s;
+// Applies instead if a running log holds the batch.
+constexpr Duration kBatchTimeout = 10s;
 
 void add_range_controls(const StreamEntry& entry, StreamScan& scan) {
   using enum TeamControl::Kind;
@@ -34,75 +34,113 @@ void add_range_controls(const StreamEntry& entry, StreamScan& scan) {
   }
 }
 
-// The metadata may have trimmed the removal of a team, or may lack its creation.
-Task<> add_logged_teams(rpc::Transport& transport, std::shared_ptr<const ClusterView> view,
-                        StreamScanPlan& plan) {
-  const std::vector<Generation>& generations = view->state.generations;
-  CallSet<NodeId, LoggedStreams> calls(transport.get_runtime(), kBatchTimeout);
-  for (size_t index = 0; index + 1 < generations.size(); ++index) {
-    if (generations[index + 1].begin_version <= *plan.row_versions.begin()) continue;
-    for (const LogGroup& group : generations[index].log_groups) {
-      for (const RoleInstance& log : group.replicas)
-        calls.add(log.node.id, transport.call(log.get_endpoint(), ListStreamsRequest{}));
-    }
-  }
-  while (const auto completion = co_await calls.read_next()) {
-    if (!completion->result.is_ok()) continue;
-    for (const StreamId stream : completion->result->streams) {
-      if (stream >= kFirstTeamId) plan.teams.insert(stream);
-    }
-  }
+// Returns the first generation that begins after `version`.
+auto find_next_generation(const ClusterState& state, Version version) {
+  return std::ranges::upper_bound(state.generations, version, {}, &Generation::begin_version);
 }
 
-// Extends `scan` up to `end_version`, or to a gap. Returns false if no log answers.
-Task<bool> extend_scan(rpc::Transport& transport, ViewHolder& views, StreamId stream,
-                       Version end_version, StreamScan& scan) {
-  StreamCursor cursor(transport, views, stream, scan.end_version, {});
-  while (scan.end_version < end_version) {
-    const std::optional<Result<CursorBatch>> next =
-        co_await run_with_timeout(cursor.read_next(), kBatchTimeout);
-    if (!next.has_value() || !next->is_ok()) co_return next.has_value();
-    for (const StreamEntry& entry : (*next)->batch.entries) {
-      if (entry.version <= end_version) add_range_controls(entry, scan);
+class StreamScanner {
+ public:
+  StreamScanner(rpc::Transport& transport, ViewHolder& views, StreamScanPlan plan)
+      : transport_(transport), views_(views), view_(views.get()), plan_(std::move(plan)) {}
+
+  Task<Result<StreamScans>> run() {
+    co_await describe_logs();
+    TaskGroup tasks(transport_.get_runtime().get_scheduler());
+    for (const TeamId team : plan_.teams) tasks.spawn(scan_stream(team));
+    co_await tasks.join();
+    if (!slow_log_.has_value()) co_return std::move(scans_);
+    co_return make_error(ErrorCode::timed_out,
+                         "the log on {} to read its later commits; stop that node if it hangs",
+                         slow_log_->to_string());
+  }
+
+ private:
+  // The metadata may have trimmed the removal of a team, or may lack its creation.
+  Task<> describe_logs() {
+    const std::vector<Generation>& generations = view_->state.generations;
+    CallSet<rpc::ServiceId, LoggedStreams> calls(transport_.get_runtime(), kReplyTimeout);
+    for (size_t index = 0; index + 1 < generations.size(); ++index) {
+      if (generations[index + 1].begin_version <= *plan_.row_versions.begin()) continue;
+      for (const LogGroup& group : generations[index].log_groups) {
+        for (const RoleInstance& log : group.replicas)
+          calls.add(log.service, transport_.call(log.get_endpoint(), ListStreamsRequest{}));
+      }
     }
-    scan.end_version = std::min((*next)->batch.end_version, end_version);
+    while (auto completion = co_await calls.read_next()) {
+      if (!completion->result.is_ok()) continue;
+      for (const StreamId stream : completion->result->streams) {
+        if (stream >= kFirstTeamId) plan_.teams.insert(stream);
+      }
+      logs_[completion->key] = *std::move(completion->result);
+    }
   }
-  co_return true;
-}
 
-// Returns the `begin_version` of the first generation after `version`.
-Version find_generation_end(const ClusterState& state, Version version) {
-  const auto next =
-      std::ranges::upper_bound(state.generations, version, {}, &Generation::begin_version);
-  return next == state.generations.end() ? std::numeric_limits<Version>::max()
-                                         : next->begin_version;
-}
-
-Task<> scan_stream(rpc::Transport& transport, ViewHolder& views, const StreamScanPlan& plan,
-                   StreamId stream, StreamScans& scans) {
-  const Version end_version = plan.forced_timeline.get_fork_version(stream);
-  Version min_version = 0;
-  for (const Version version : plan.row_versions) {
-    if (version < min_version) continue;
-    StreamScan scan{version, version};
-    const bool has_answer = co_await extend_scan(transport, views, stream, end_version, scan);
-    min_version = has_answer ? scan.end_version + 1
-                             : find_generation_end(views.get()->state, scan.end_version);
-    if (scan.end_version > version) scans.emplace(stream, std::move(scan));
+  // Returns the address of a running log that has the version of `stream` after `position`.
+  std::optional<Address> find_running_log(StreamId stream, Version position) const {
+    const auto next = find_next_generation(view_->state, position);
+    if (next == view_->state.generations.begin()) return std::nullopt;
+    const Generation& generation = *std::prev(next);
+    for (const RoleInstance& replica :
+         generation.log_groups[generation.get_group_index(stream)].replicas) {
+      const auto log = logs_.find(replica.service);
+      if (log != logs_.end() && log->second.begin_version <= position &&
+          position < log->second.end_version) {
+        return replica.node.address;
+      }
+    }
+    return std::nullopt;
   }
-}
+
+  Task<> scan_stream(StreamId stream) {
+    Version min_version = 0;
+    for (const Version version : plan_.row_versions) {
+      if (version < min_version) continue;
+      StreamScan scan{version, version};
+      const bool has_answer = co_await extend_scan(stream, scan);
+      const auto next = find_next_generation(view_->state, scan.end_version);
+      min_version = scan.end_version + 1;
+      if (scan.end_version > version) scans_.emplace(stream, std::move(scan));
+      if (has_answer) continue;
+      if (next == view_->state.generations.end()) co_return;
+      min_version = next->begin_version;
+    }
+  }
+
+  // Extends `scan` up to the end of `stream`, or to a gap. Returns false if no log answers.
+  Task<bool> extend_scan(StreamId stream, StreamScan& scan) {
+    const Version end_version = plan_.forced_timeline.get_fork_version(stream);
+    StreamCursor cursor(transport_, views_, stream, scan.end_version, {});
+    while (scan.end_version < end_version) {
+      const std::optional<Address> log = find_running_log(stream, scan.end_version);
+      const std::optional<Result<CursorBatch>> next = co_await run_with_timeout(
+          cursor.read_next(), log.has_value() ? kBatchTimeout : kReplyTimeout);
+      if (!next.has_value() && log.has_value()) slow_log_ = log;
+      if (!next.has_value() || !next->is_ok()) co_return next.has_value();
+      for (const StreamEntry& entry : (*next)->batch.entries) {
+        if (entry.version <= end_version) add_range_controls(entry, scan);
+      }
+      scan.end_version = std::min((*next)->batch.end_version, end_version);
+    }
+    co_return true;
+  }
+
+  rpc::Transport& transport_;
+  ViewHolder& views_;
+  std::shared_ptr<const ClusterView> view_;  // At the start of the scan.
+  StreamScanPlan plan_;
+  std::map<rpc::ServiceId, LoggedStreams> logs_;  // Of those that have answered.
+  StreamScans scans_;
+  std::optional<Address> slow_log_;
+};
 
 }  // namespace
 
-Task<StreamScans> scan_streams(rpc::Transport& transport, ViewHolder& views, StreamScanPlan plan) {
-  StreamScans scans;
-  if (plan.row_versions.empty()) co_return scans;
-  co_await add_logged_teams(transport, views.get(), plan);
-  TaskGroup tasks(transport.get_runtime().get_scheduler());
-  for (const TeamId team : plan.teams)
-    tasks.spawn(scan_stream(transport, views, plan, team, scans));
-  co_await tasks.join();
-  co_return scans;
+Task<Result<StreamScans>> scan_streams(rpc::Transport& transport, ViewHolder& views,
+                                       StreamScanPlan plan) {
+  if (plan.row_versions.empty()) co_return StreamScans();
+  StreamScanner scanner(transport, views, std::move(plan));
+  co_return co_await scanner.run();
 }
 
 }  // namespace cirrus

@@ -6,7 +6,9 @@
 
 namespace cirrus {
 
-// Reads the streams of `plan` as far as the running logs supply them.
-Task<StreamScans> scan_streams(rpc::Transport& transport, ViewHolder& views, StreamScanPlan plan);
+// Reads the streams of `plan` as far as the running logs supply them. Fails if a log that holds the
+// next versions is too slow; the message completes the phrase "waiting for".
+Task<Result<StreamScans>> scan_streams(rpc::Transport& transport, ViewHolder& views,
+                                       StreamScanPlan plan);
 
 }  // namespace cirrus

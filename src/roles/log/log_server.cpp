@@ -127,7 +127,9 @@ Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest request) {
 void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message.version); }
 
 Result<LoggedStreams> LogServer::handle_list_streams(const ListStreamsRequest& /*request*/) {
-  return LoggedStreams{store_->list_streams()};
+  if (store_->get_damage().has_value()) return LoggedStreams{store_->list_streams()};
+  return LoggedStreams{store_->list_streams(), store_->get_trimmed_version(),
+                       store_->get_durable_version()};
 }
 
 Task<Result<EntryPage>> LogServer::handle_read_tail(ReadTailRequest request) {

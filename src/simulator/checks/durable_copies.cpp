@@ -1,6 +1,8 @@
 #include "simulator/checks/durable_copies.h"
 
+#include "protocol/salvage_messages.h"
 #include "roles/storage/storage_options.h"
+#include "runtime/record_file.h"
 #include "simulator/engines/engine_openers.h"
 #include "simulator/world.h"
 #include "simulator/world/work_counter.h"
@@ -11,17 +13,34 @@ namespace {
 // One batch completes many moves, and opening an engine is slow.
 constexpr Duration kCacheDuration = 1s;
 
+Result<storage::StoredReplica> open_copy(FileSystem& file_system, const ClusterOptions& options,
+                                         const EngineOptions& engine_options, TeamId team) {
+  const EngineOpener open_engine = options.engine == EngineKind::model
+                                       ? make_model_engine_opener(0)
+                                       : make_simulated_opener(EngineFormat::rocksdb, 0);
+  const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, engine_options);
+  CIRRUS_RETURN_IF_ERROR(engine);
+  return storage::load_replica(*engine, team);
+}
+
 Result<storage::StoredReplica> open_current_copy(FileSystem& file_system,
                                                  const ClusterOptions& options) {
   const Result<storage::Manifest> manifest = storage::read_manifest(file_system);
   CIRRUS_RETURN_IF_ERROR(manifest);
-  const EngineOpener open_engine = options.engine == EngineKind::model
-                                       ? make_model_engine_opener(0)
-                                       : make_simulated_opener(EngineFormat::rocksdb, 0);
-  const Result<std::shared_ptr<Engine>> engine = open_engine(
-      file_system, storage::make_engine_options(*options.roles.storage, manifest->engine_id));
-  CIRRUS_RETURN_IF_ERROR(engine);
-  return storage::load_replica(*engine, manifest->membership.team);
+  return open_copy(file_system, options,
+                   storage::make_engine_options(*options.roles.storage, manifest->engine_id),
+                   manifest->membership.team);
+}
+
+Result<storage::StoredReplica> open_quarantined_copy(FileSystem& file_system,
+                                                     const ClusterOptions& options,
+                                                     const std::string& directory) {
+  const Result<FormerCopy> copy =
+      read_record_file<FormerCopy>(file_system, directory + "/former-copy");
+  CIRRUS_RETURN_IF_ERROR(copy);
+  EngineOptions engine_options = storage::make_engine_options(*options.roles.storage, copy->id);
+  engine_options.directory = directory;
+  return open_copy(file_system, options, engine_options, copy->description.team);
 }
 
 }  // namespace
@@ -29,6 +48,11 @@ Result<storage::StoredReplica> open_current_copy(FileSystem& file_system,
 ClonedCopy::ClonedCopy(Process& process, const ClusterOptions& options)
     : device{.image = process.get_device().image.clone_durable(storage::kStorageDirectory)},
       replica(open_current_copy(file_system, options)) {}
+
+ClonedCopy::ClonedCopy(Process& process, const ClusterOptions& options,
+                       const std::string& directory)
+    : device{.image = process.get_device().image.clone_durable(directory)},
+      replica(open_quarantined_copy(file_system, options, directory)) {}
 
 bool DurableCopies::DiskContent::has_copy(const RangeCopy& copy) const {
   return (copy.team == kNoTeam || copy.team == marker.team) && marker.version >= copy.min_version &&

@@ -14,13 +14,16 @@ struct RangeCopy {
   Version min_version = 0;
 };
 
-// The current copy of a node, opened on a clone of the durable part of its disk.
+// A copy of a node, opened on a clone of the durable part of its disk.
 struct ClonedCopy {
+  // Opens the current copy.
   ClonedCopy(Process& process, const ClusterOptions& options);
+  // Opens the former copy in the quarantine directory `directory`.
+  ClonedCopy(Process& process, const ClusterOptions& options, const std::string& directory);
 
   DiskDevice device;
   SimulatedFileSystem file_system{device};
-  Result<storage::StoredReplica> replica;  // file_not_found if there is no manifest.
+  Result<storage::StoredReplica> replica;  // file_not_found without a manifest or a description.
 };
 
 enum class CopyPresence : uint8_t { present, absent, unreadable };

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/disaster_recovery/quarantine.h"
 #include "protocol/metadata.h"
 #include "protocol/salvage_messages.h"
 #include "roles/log/log_scan.h"
@@ -41,13 +42,20 @@ PresentDisks::PresentDisks(const ProcessList& nodes, const ClusterOptions& optio
   for (Process* node : nodes) {
     if (!node->is_running()) continue;
     read_logs(*node, streams);
-    auto clone = std::make_unique<ClonedCopy>(*node, options);
-    if (!clone->replica.is_ok()) continue;
-    storage::ShardMap shards(clone->replica->shards);
-    copies_.push_back({node, std::move(clone), std::move(shards)});
+    add_copy(*node, std::make_unique<ClonedCopy>(*node, options));
+    for (const std::string& path : node->get_device().image.list_files()) {
+      if (!path.starts_with(kQuarantinePrefix) || !path.ends_with("/former-copy")) continue;
+      add_copy(*node, std::make_unique<ClonedCopy>(*node, options, path.substr(0, path.find('/'))));
+    }
   }
   std::ranges::stable_sort(logs_, {}, &Log::begin_version);
   for (Copy& copy : copies_) collect_later_entries(copy);
+}
+
+void PresentDisks::add_copy(const Process& node, std::unique_ptr<ClonedCopy> clone) {
+  if (!clone->replica.is_ok()) return;
+  storage::ShardMap shards(clone->replica->shards);
+  copies_.push_back({&node, std::move(clone), std::move(shards)});
 }
 
 void PresentDisks::read_logs(Process& node, const LogStreams& streams) {

@@ -44,6 +44,7 @@ class PresentDisks {
     bool reaches_end_of_logs = false;
   };
 
+  void add_copy(const Process& node, std::unique_ptr<ClonedCopy> clone);
   void read_logs(Process& node, const LogStreams& streams);
   void collect_later_entries(Copy& copy) const;
   bool is_in_later_streams(BytesView key, Version copy_version, Version version) const;

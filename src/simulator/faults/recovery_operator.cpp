@@ -11,10 +11,12 @@ constexpr Duration kMinBlockedDuration = 2s;
 constexpr Duration kRestartDuration = 5s;
 constexpr double kSlowOpeningProbability = 0.3;
 
-// Whether `status` would show a team without a replica, or a plan that has yet to be applied.
+// Whether `status` would show a suspended team, one without a replica, or a plan that has yet to be
+// applied.
 bool has_unavailable_ranges(const ClusterSnapshot& snapshot) {
   if (!snapshot.metadata.has_value()) return false;
-  return snapshot.metadata->is_salvage_pending(snapshot.view->state.history) ||
+  return snapshot.view->state.find_team_suspension() != nullptr ||
+         snapshot.metadata->is_salvage_pending(snapshot.view->state.history) ||
          std::ranges::any_of(snapshot.metadata->get_teams(), [&](const auto& entry) {
            return std::ranges::none_of(snapshot.reports, [&](const auto& report) {
              return has_complete_copy(entry.first, report.second);
@@ -74,7 +76,11 @@ void RecoveryOperator::run_command() {
   options_.accepted_losses.clear();
   if (start_time < restart_end_time_) return;
   oracle_.check_listing(outcome.losses);
-  for (const LossReport& loss : outcome.losses) options_.accepted_losses.push_back(loss.id);
+  for (const LossReport& loss : outcome.losses) {
+    options_.accepted_losses.push_back(loss.id);
+    // No further node will start, so the logs for which a copy waits are lost for good.
+    if (!loss.waiting_copies.empty()) give_up_lost_logs();
+  }
 }
 
 void RecoveryOperator::pass_time() {

@@ -1,5 +1,7 @@
 #include "base/probe.h"
+#include "protocol/sequencer_messages.h"
 #include "roles/storage/storage_options.h"
+#include "runtime/combinators.h"
 #include "simulator/checks/replica_comparison.h"
 #include "simulator/faults/recovery_operator.h"
 #include "simulator/scenarios/random_options.h"
@@ -14,13 +16,14 @@ constexpr Duration kRepairTimeout = 180s;
 enum class DiskLoss : uint8_t {
   team,                    // No member of one team keeps a current disk.
   team_with_damaged_copy,  // The only remaining copy of a team has an unreadable block.
+  team_during_transfer,    // The only remaining copy is on a node that is joining another team.
   one_disk_in_power_loss,
 };
 
 DiskLoss draw_disk_loss(uint64_t seed) {
   using enum DiskLoss;
   static constexpr std::array kLosses{team, team_with_damaged_copy, team_with_damaged_copy,
-                                      one_disk_in_power_loss};
+                                      team_during_transfer, one_disk_in_power_loss};
   return Random(~seed).draw_element(kLosses);
 }
 
@@ -28,7 +31,8 @@ ClusterOptions draw_options(const RunRequest& request, DiskLoss loss, MessageTap
   Random random(request.seed);
   ClusterOptions options = draw_cluster_options(random);
   MachineLayout layout{{true, true, false}, kStorageOnly};
-  if (random.draw_boolean()) layout.push_back(kStorageOnly);
+  if (random.draw_boolean() || loss == DiskLoss::team_during_transfer)
+    layout.push_back(kStorageOnly);
   options.machines.assign(kZoneCount, layout);
   options.coordinator_count = kZoneCount;
   options.configuration.replica_count = kZoneCount;
@@ -55,6 +59,7 @@ class LostDisksRun {
         options_(draw_options(request, loss_, tap_)),
         cluster_(request.seed, options_) {
     world_.get_trace().add_observer([this](const TraceEvent& event) {
+      if (event.name == "storage_checkpoint_received") last_receiver_ = event.process;
       if (event.name != Process::kExitEvent) return;
       violations_.add("{} exited: {}", event.process->get_name(), event.message);
     });
@@ -62,11 +67,9 @@ class LostDisksRun {
   ~LostDisksRun() { world_.shut_down(); }
 
   RunResult run() {
-    const auto inject_loss = loss_ == DiskLoss::one_disk_in_power_loss
-                                 ? &LostDisksRun::lose_power_and_one_disk
-                                 : &LostDisksRun::lose_team;
-    for (const auto phase : {&LostDisksRun::write_rows, inject_loss, &LostDisksRun::run_recovery,
-                             &LostDisksRun::write_rows, &LostDisksRun::check_data}) {
+    for (const auto phase :
+         {&LostDisksRun::write_rows, &LostDisksRun::inject_loss, &LostDisksRun::run_recovery,
+          &LostDisksRun::write_rows, &LostDisksRun::check_data}) {
       if (violations_.get_count() == 0) (this->*phase)();
     }
     return {world_.get_trace().get_hash(), world_.get_time(), violations_.get_messages()};
@@ -80,6 +83,12 @@ class LostDisksRun {
 
   void wait_for_repair() {
     violations_.add_if_error("the repair", cluster_.wait_until_fully_replicated(kRepairTimeout));
+  }
+
+  void inject_loss() {
+    if (loss_ == DiskLoss::one_disk_in_power_loss) return lose_power_and_one_disk();
+    if (loss_ == DiskLoss::team_during_transfer) return lose_team_during_transfer();
+    lose_team();
   }
 
   // Two disks have each acknowledged commit, so none may be lost.
@@ -109,6 +118,45 @@ class LostDisksRun {
     if (is_damaged || random_.draw_boolean(0.7)) survivor.restart();
     // The damage must be known before new members can copy the table.
     world_.run_for(random_.draw_duration(10s, 20s));
+    for (size_t index = 0; index < kZoneCount; ++index) cluster_.add_machine({kStorageOnly});
+  }
+
+  // The node must replace its copy while it reaches neither team, and so quarantines it.
+  void lose_team_during_transfer() {
+    const Metadata metadata = *cluster_.inspect_with_metadata().metadata;
+    if (metadata.get_teams().size() < 2) return lose_team();
+    Team source = metadata.get_teams().begin()->second;
+    Team destination = std::next(metadata.get_teams().begin())->second;
+    if (random_.draw_boolean()) std::swap(source, destination);
+    random_.shuffle(source.members);
+    const NodeInfo node = source.members.back().node;
+    source.members.pop_back();
+    std::erase_if(destination.members,
+                  [&](const TeamMember& member) { return member.node.zone == node.zone; });
+    destination.members.push_back({.node = node});
+    Process& holder = cluster_.get_process(node.address);
+
+    ledger_.begin_loss();
+    // With one confirmation, `holder` keeps its copy during the rebuild.
+    cluster_.get_process(source.members.back().node.address).lose_power();
+    last_receiver_ = nullptr;
+    auto call = cluster_.get_transport().call(
+        cluster_.inspect().view->transaction_roles.sequencer.get_endpoint(),
+        ProposeDeltaRequest{{metadata.get_version(), {PutTeam{source}, PutTeam{destination}}}});
+    // After a concurrent change of the metadata, the team is lost without a transfer.
+    if (cluster_.run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok()) {
+      if (random_.draw_boolean()) holder.stall_disk(random_.draw_duration({}, 2s));
+      static_cast<void>(world_.run_until([&] { return last_receiver_ == &holder; }, 30s));
+    }
+    ProcessList teammates;
+    for (const TeamMember& member : destination.members) {
+      if (member.node.id != node.id)
+        teammates.push_back(&cluster_.get_process(member.node.address));
+    }
+    cluster_.get_process(source.members.front().node.address).lose_power();
+    for (Process* teammate : teammates) teammate->lose_power();
+    world_.run_for(random_.draw_duration(5s, 15s));
+    for (Process* teammate : teammates) teammate->restart();
     for (size_t index = 0; index < kZoneCount; ++index) cluster_.add_machine({kStorageOnly});
   }
 
@@ -182,7 +230,8 @@ class LostDisksRun {
   World& world_ = cluster_.get_world();
   Random& random_ = world_.get_random();
   RowLedger ledger_{cluster_, violations_};
-  Version last_kept_version_ = 0;  // No loss may include it or an earlier version.
+  const Process* last_receiver_ = nullptr;  // Of a checkpoint.
+  Version last_kept_version_ = 0;           // No loss may include it or an earlier version.
 };
 
 }  // namespace

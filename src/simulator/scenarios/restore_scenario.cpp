@@ -19,7 +19,7 @@ ClusterOptions draw_options(const RunRequest& request, MessageTap& tap) {
   ClusterOptions options = draw_cluster_options(random);
   MachineLayout layout = {NodeCapabilities()};
   if (random.draw_boolean()) layout = {kStatelessOnly, kLogOnly, kStorageOnly};
-  if (random.draw_boolean()) layout.push_back(kStorageOnly);
+  layout.insert(layout.end(), static_cast<size_t>(random.draw_between(0, 2)), kStorageOnly);
   options.machines.assign(kZoneCount, layout);
   options.coordinator_count = kZoneCount;
   options.configuration.replica_count = kZoneCount;
@@ -61,13 +61,13 @@ class RestoreRun {
     violations_.add_if_error("the repair", cluster_.wait_until_fully_replicated(kRepairTimeout));
   }
 
-  // The disks are copied at up to four instants, and generations end between them.
+  // The disks are copied at up to six instants, and generations end between them.
   void take_snapshots() {
     restored_nodes_ = cluster_.get_nodes();
     random_.shuffle(restored_nodes_);
     coordinators_ = cluster_.get_cluster_file().coordinators;
     std::map<int64_t, ProcessList> nodes_by_instant;
-    const int64_t instant_count = random_.draw_between(1, 4);
+    const int64_t instant_count = random_.draw_between(1, 6);
     // A later snapshot of a log may lack commits that an earlier one of a copy has yet to flush.
     if (instant_count == 1) last_kept_version_ = ledger_.get_last_version();
     for (Process* node : restored_nodes_) {

@@ -117,6 +117,15 @@ TEST_F(QuarantinedLastCopy, RangesBecomeEmptyOnceAnOperatorHasRemovedIt) {
   EXPECT_EQ(read_values(), make_values("old", losses, "absent"));
 }
 
+TEST_F(QuarantinedLastCopy, PlanWaitsWhileItsDiskIsStalled) {
+  restart_teammates();
+  holder->stall_disk(5s);
+  const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, false));
+  ASSERT_EQ(describe(plan.to_status()), "ok");
+  EXPECT_EQ(plan->state, PlanState::collecting);
+  EXPECT_NE(plan->waiting_for.find(holder->get_address().to_string()), std::string::npos);
+}
+
 TEST_F(QuarantinedLastCopy, PlanWithoutLogsUsesIt) {
   restart_teammates();
   replace_disks(cluster->find_roles(RoleKind::log));
@@ -220,6 +229,50 @@ TEST_F(NewestCopyInQuarantine, PrecedesAnOlderOpenCopy) {
   run_for(90s);
   cluster->reopen_database();
   EXPECT_EQ(read_values(), make_values("new"));
+}
+
+// A lossy recovery has replaced both teams. One of the new teams is then lost, after an old copy of
+// its rows has made way for a replica of the other.
+using AbandonedLastCopy = ForcedRecovery;
+
+TEST_F(AbandonedLastCopy, SuppliesItsRowsFromTheQuarantine) {
+  start_cluster(6);
+  const Team old_team = *get_metadata().find_team(get_owner("default"));
+  const ProcessList old_members = list_members();
+  replace_disks(cluster->find_roles(RoleKind::log));
+  run_for(20s);
+  const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, true));
+  ASSERT_EQ(describe(plan.to_status()), "ok");
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, *plan, plan->losses, true))), "ok");
+  std::optional<Metadata> metadata;
+  for (int poll_count = 0; !metadata || !metadata->is_abandoned(old_team.id); ++poll_count) {
+    ASSERT_LT(poll_count, 10'000);
+    run_for(10ms);
+    metadata = cluster->inspect_with_metadata().metadata;
+  }
+  const Process* const first_member = list_members().front();
+  const NodeInfo holder = std::ranges::find_if(old_team.members, [&](const TeamMember& member) {
+                            return member.node.address != first_member->get_address();
+                          })->node;
+  for (Process* node : old_members) {
+    if (node != first_member) node->lose_power();
+  }
+  Team other_team = std::ranges::find_if(metadata->get_teams(), [&](const auto& entry) {
+                      return entry.first != get_owner("default");
+                    })->second;
+  other_team.members.push_back({.node = holder});
+  auto call = cluster->get_transport().call(
+      cluster->inspect().view->transaction_roles.sequencer.get_endpoint(),
+      ProposeDeltaRequest{{metadata->get_version(), {PutTeam{other_team}}}});
+  ASSERT_TRUE(cluster->run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok());
+  cluster->get_process(holder.address).restart();
+  run_for(kPersistenceDelay);
+  ASSERT_TRUE(has_quarantined_file(cluster->get_process(holder.address)));
+  for (Process* node : list_members()) node->lose_power();
+
+  ASSERT_EQ(describe(run_recover()), "ok");
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
 }
 
 // The description of the former copy is intact, so a salvage chooses it.

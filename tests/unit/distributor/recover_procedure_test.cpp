@@ -1,5 +1,6 @@
 // Runs the steps of `cirruskv recover` as a whole.
 
+#include "cluster/disaster_recovery/plan_text.h"
 #include "cluster/disaster_recovery/recovery_planner.h"
 #include "unit/distributor/forced_recovery_fixture.h"
 
@@ -34,6 +35,7 @@ class RecoverProcedure : public ForcedRecovery {
   }
 
   int forced_step_count = 0;
+  bool has_recovery_started = false;
 };
 
 TEST_F(RecoverProcedure, OneCommandEndsAPowerLossThatDestroysAnyDisk) {
@@ -54,6 +56,44 @@ TEST_F(RecoverProcedure, OneCommandEndsAPowerLossThatDestroysAnyDisk) {
       write_values("last");
     }
   }
+}
+
+// The copies of the new generation are ahead of the logs that the planning has fenced.
+TEST_F(RecoverProcedure, ShowsNoPlanOfAGenerationThatARecoveryHasReplacedMeanwhile) {
+  start_cluster(3);
+  cluster->get_world().get_trace().add_observer([this](const TraceEvent& event) {
+    has_recovery_started |= event.name == "recovery_started";
+  });
+  cluster->find_role(RoleKind::log).crash();
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return has_recovery_started; }, 10s));
+  const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, false));
+  ASSERT_EQ(describe(plan.to_status()), "ok");
+  EXPECT_EQ(plan->generation, cluster->inspect().view->get_generation().id);
+  EXPECT_TRUE(plan->are_logs_current);
+  EXPECT_TRUE(plan->losses.empty());
+}
+
+// The members run and have complete copies, but the logs that they need are gone.
+TEST_F(RecoverProcedure, ListsATeamThatWaitsForLogsAgainAndAdvisesToGiveThoseUp) {
+  start_cluster(3);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  const ProcessList members = list_members();
+  for (Process* node : members) node->lose_power();
+  for (Process* log : logs) {
+    log->lose_power();
+    run_for(kPersistenceDelay);
+  }
+  replace_disks(logs);
+  for (Process* node : members) node->restart();
+  run_for(10s);
+  ASSERT_EQ(describe(run_recover()), "ok");
+
+  const RecoverOutcome outcome = run_command({});
+  ASSERT_EQ(outcome.losses.size(), 1);
+  EXPECT_EQ(outcome.losses[0].waiting_copies.size(), members.size());
+  EXPECT_NE(
+      format_acceptance_advice({.losses = outcome.losses}, false).find("recover --without-logs"),
+      std::string::npos);
 }
 
 TEST_F(RecoverProcedure, ReplacesNoCoordinatorWithoutAnAcceptanceOrAMajority) {

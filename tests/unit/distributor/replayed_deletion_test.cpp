@@ -151,6 +151,22 @@ TEST_F(ReplayedDeletion, OfAMovedShardKeepsTheLastCopy) {
   expect_recovery_from_old_disks();
 }
 
+// A fenced log has freed its cache, so the scan of the moved rows reads the stalled disks.
+TEST_F(ReplayedDeletion, OfAMovedShardIsNoLossWhileTheLogsAreSlow) {
+  move_range(teams[1].id);
+  restore_old_disks();
+  const ProcessList logs = cluster.find_roles(RoleKind::log);
+  cluster.find_role(RoleKind::sequencer).restart();
+  cluster.get_world().run_for(20s);
+  for (const Duration stall : {3s, 6s, 20s}) {
+    for (Process* log : logs) log->stall_disk(stall);
+    const Result<RecoveryPlan> plan = cluster.run(fetch_recovery_plan(cluster, false));
+    ASSERT_EQ(describe(plan.to_status()), "ok");
+    EXPECT_TRUE(plan->losses.empty()) << to_seconds(stall);
+    cluster.get_world().run_for(30s);
+  }
+}
+
 TEST_F(ReplayedDeletion, OfAReturnedShardKeepsTheLastCopy) {
   move_range(teams[1].id);
   move_range(teams[0].id);

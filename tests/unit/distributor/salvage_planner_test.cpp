@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "cluster/disaster_recovery/moved_rows.h"
 #include "cluster/disaster_recovery/salvage_former_copies.h"
 #include "cluster/disaster_recovery/salvage_losses.h"
 #include "protocol/metadata_snapshot.h"
@@ -696,6 +697,20 @@ TEST_F(FormerCopyChoice, SuppliesOnlyRangesForWhichNoOtherCopyIsAsNew) {
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(get_first_holder("a"), 1);
   EXPECT_EQ(get_first_holder("h"), 7);
+}
+
+// Both members have kept the rows of a move, and the logs continue those of either one.
+TEST_F(FormerCopyChoice, DisplacesACopyWhoseMovedRowsATeammateHasToo) {
+  const KeyRange moved_keys{"", "g1"};
+  for (const NodeId node : {7, 8})
+    survey[node].description.ranges.push_back({moved_keys, false, true, 71});
+  add_former_copy(8, 60, low_keys);
+  const StreamScans scans{{3, {60, 100}}};
+  const RowContinuations continuations =
+      predict_best_sources(metadata, cluster_state, scans, survey);
+  EXPECT_EQ(survey[8].former_copy_id, 60);
+  EXPECT_EQ(continuations.size(), 2);
+  EXPECT_TRUE(find_losses(get_sources()).empty());
 }
 
 TEST_F(FormerCopyChoice, RestoresNoDeletedTenant) {

@@ -76,10 +76,13 @@ class InventoryCollector {
   }
 
   Task<RecoveryPlan> make_plan() {
-    const Status status = co_await collect_inventory();
+    // A recovery may have written a later generation while the logs of this one were fenced.
+    const GenerationId generation = state_.generations.back().id;
+    Status status = make_error(ErrorCode::unavailable, "the end of a recovery");
+    if (generation == inventory_.stored_state.generations.back().id)
+      status = co_await collect_inventory();
     if (status.is_ok()) co_return make_recovery_plan(std::move(inventory_));
-    co_return RecoveryPlan{.generation = inventory_.stored_state.generations.back().id,
-                           .waiting_for = status.get_error().message};
+    co_return RecoveryPlan{.generation = generation, .waiting_for = status.get_error().message};
   }
 
  private:
@@ -102,9 +105,12 @@ class InventoryCollector {
     }
     co_await probes.join();
     if (may_need_former_copies(inventory_))
-      co_await fetch_former_copies(context_.transport, inventory_.copies);
-    inventory_.stream_scans =
+      status = co_await fetch_former_copies(context_.transport, inventory_.copies);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    Result<StreamScans> scans =
         co_await scan_streams(context_.transport, views, plan_stream_scans(inventory_));
+    CIRRUS_CO_RETURN_IF_ERROR(scans);
+    inventory_.stream_scans = *std::move(scans);
     std::vector<Address> nodes;
     for (const auto& [id, record] : context_.registry.get_records()) {
       if (is_running(context_.registry, id)) nodes.push_back(record.report.node.address);

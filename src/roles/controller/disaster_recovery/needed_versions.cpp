@@ -79,7 +79,7 @@ Task<Version> find_oldest_needed_version(const ControllerContext& context,
   CopySurvey copies = list_storage_nodes(context.registry);
   // A plan waits for a node that does not answer, and any other recovery treats it as absent.
   static_cast<void>(co_await fetch_copy_descriptions(context.transport, copies, {}));
-  co_await fetch_former_copies(context.transport, copies);
+  static_cast<void>(co_await fetch_former_copies(context.transport, copies));
   co_return std::min(find_oldest_team_version(context.registry, begin_version),
                      find_oldest_range_version(copies, state.history, begin_version));
 }

@@ -15,7 +15,8 @@ inline CopySurvey list_storage_nodes(const NodeRegistry& registry) {
   CopySurvey copies;
   for (const auto& [id, record] : registry.get_records()) {
     if (record.report.storage.has_value() && is_running(registry, id))
-      copies[id] = {{.node = record.report.node}};
+      copies[id] = {.holder = {.node = record.report.node},
+                    .has_quarantined_data = record.report.quarantined_directory_count > 0};
   }
   return copies;
 }

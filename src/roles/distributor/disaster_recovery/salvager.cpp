@@ -67,6 +67,7 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
     survey_[node.id] = {{.node = node, .is_ready = true, .boot_id = report->boot_id},
                         {changing, report->storage->team},
                         get_state().configuration.is_drained(node.id)};
+    survey_[node.id].has_quarantined_data = report->quarantined_directory_count > 0;
   }
   // The copy of a node that does not answer stays `changing`.
   static_cast<void>(co_await fetch_copy_descriptions(context_.transport, survey_,
@@ -80,11 +81,16 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
   }
   const Metadata& metadata = context_.metadata.get_metadata();
   if (!metadata.is_salvage_pending(get_state().history)) co_return Status();
-  if (may_need_former_copies(SalvageSources(metadata, get_state(), survey_)))
-    co_await fetch_former_copies(context_.transport, survey_);
+  if (may_need_former_copies(SalvageSources(metadata, get_state(), survey_))) {
+    const Status status = co_await fetch_former_copies(context_.transport, survey_);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
   StreamScanPlan plan =
       plan_stream_scans(SalvageSources(context_.metadata.get_metadata(), get_state(), survey_));
-  stream_scans_ = co_await scan_streams(context_.transport, context_.views, std::move(plan));
+  Result<StreamScans> scans =
+      co_await scan_streams(context_.transport, context_.views, std::move(plan));
+  CIRRUS_CO_RETURN_IF_ERROR(scans);
+  stream_scans_ = *std::move(scans);
   co_return co_await fetch_known_tenants(context_.transport, running_nodes,
                                          make_tenant_request(context_.metadata.get_metadata()),
                                          known_tenants_);

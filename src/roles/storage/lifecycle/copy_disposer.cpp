@@ -77,7 +77,11 @@ Task<bool> CopyDisposer::wait_until_replaceable(const StoredReplica& replacement
   copy.ranges = subtract_complete_ranges(copy.ranges, new_shards);
   while (true) {
     const bool is_replaceable = co_await check_replaceability(copy);
-    if (is_replaceable) co_return false;
+    if (is_replaceable) {
+      if (lifecycle_.is_stale() && must_preserve_copy())
+        co_await store_.record_former_copy(lifecycle_.get_stale_copy());
+      co_return false;
+    }
     const bool can_wait =
         co_await confirm_other_copies(context_, list_held_ranges(new_shards),
                                       replacement.marker.version, DeletionPurpose::replace_copy);
