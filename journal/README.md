@@ -123,6 +123,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Review of moved rows, the engine conversion, feeds, expiry and queues](review-of-data-services.md)
 - [Review of expiry and queues](review-of-expiry-and-queues.md)
 - [Review of the native engine](review-of-native-engine.md)
+- [Earlier bugs, seeded bugs and compatibility of 0.4.0](final-regressions.md)
 - [Simulator design](simulator.md)
 - [How the workloads check their answers](workload-checks.md)
 
