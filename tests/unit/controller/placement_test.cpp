@@ -195,6 +195,23 @@ TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
   EXPECT_FALSE(is_recovery_proposed_within(5s));
 }
 
+TEST_F(PlacementTest, LightRolesPreferAReadVersionProxyToARoleOfTheGeneration) {
+  add_nodes(3, kLog);
+  add_nodes(6, kStateless);
+  view.state.configuration = {
+      .commit_proxy_count = 3, .read_version_proxy_count = 2, .resolver_count = 1};
+  start_generation();
+  for (const RoleInstance& proxy : view.read_version_proxies) {
+    reports[proxy.node.id].roles.push_back({RoleKind::read_version_proxy, proxy.service});
+  }
+  run_for(options.tick_interval);
+  view.distributor = view.rate_limiter = std::nullopt;
+  review->update_replaceable_roles(view);
+  const std::set<NodeId> nodes{view.distributor->node.id, view.rate_limiter->node.id};
+  EXPECT_EQ(nodes,
+            std::set({view.read_version_proxies[0].node.id, view.read_version_proxies[1].node.id}));
+}
+
 TEST_F(PlacementTest, OnlyAStrictImprovementCausesARecovery) {
   view.state.configuration.commit_proxy_count = 2;
   add_nodes(3, kLog);

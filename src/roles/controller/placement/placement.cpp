@@ -28,9 +28,12 @@ constexpr uint32_t kStoppingUnfitness = 128;
 // Above that of any history of faults.
 constexpr uint32_t kHungDiskPenalty = 1'000'000;
 
+bool is_light_role(RoleKind kind) {
+  return kind == RoleKind::distributor || kind == RoleKind::rate_limiter;
+}
+
 uint32_t get_role_load(RoleKind kind) {
-  const bool is_light = kind == RoleKind::distributor || kind == RoleKind::rate_limiter;
-  return is_light ? kLightRoleLoad : kBusyRoleLoad;
+  return is_light_role(kind) ? kLightRoleLoad : kBusyRoleLoad;
 }
 
 bool accepts_role(const NodeReport& report, RoleKind kind) {
@@ -224,6 +227,8 @@ void Placement::add_role(const PlacedRole& role) {
   cost_.penalty += cost.penalty;
   cost_.contention += cost.contention;
   ++role_count_;
+  candidate.has_generation_role |=
+      !is_light_role(role.kind) && role.kind != RoleKind::read_version_proxy;
   candidate.load += get_role_load(role.kind);
   *candidate.zone_load += get_role_load(role.kind);
 }
@@ -283,10 +288,12 @@ const Placement::Candidate* Placement::find_best_candidate(RoleKind kind, NodeSp
         kind == RoleKind::log && candidate.has_just_failed && !node.availability_zone.empty();
     const size_t colocated_count = is_excluded_from_spread ? configuration_.replica_count
                                                            : count_colocated_members(group, node);
+    // Every commit waits for a role of the generation, but only its clients for another proxy.
+    const bool would_slow_commits = is_light_role(kind) && candidate.has_generation_role;
     return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness,
                       colocated_count, cost.penalty, would_delay, cost.contention,
-                      rank_client_connections(kind, candidate.record->report), candidate.is_slow,
-                      *candidate.zone_load, *candidate.zone_proxy_count);
+                      would_slow_commits, rank_client_connections(kind, candidate.record->report),
+                      candidate.is_slow, *candidate.zone_load, *candidate.zone_proxy_count);
   };
   const Candidate* best = nullptr;
   for (const auto& [id, candidate] : candidates_) {

@@ -90,6 +90,7 @@ class Placement {
     bool has_just_failed = false;
     bool is_slow = false;
     bool is_avoided = false;  // See SpeedComparison.
+    bool has_generation_role = false;
     LinkFaults link_faults;
     uint32_t penalty = 0;
     uint32_t load = 0;
