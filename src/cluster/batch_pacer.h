@@ -15,15 +15,15 @@ struct PacingOptions {
   // The interval of each proxy at the full rate. It takes precedence at any size of the cluster.
   Duration max_interval{};
   double full_transactions_per_second = 1;
+  // Slow batches are half of their latency apart, until all proxies of one kind together start one
+  // in this interval. Their own packets may be what slows the machines that answer them.
+  Duration congested_interval{};
 };
 
 // Spaces out one proxy's batches. A batch costs many messages whatever its size, so the interval
 // follows the measured rate and the measured latency of the batches. An idle proxy adds no delay.
 class BatchPacer {
  public:
-  // The most that the latency of a network adds to the interval, at a low rate too.
-  static constexpr Duration kMaxLatencyInterval = 3ms;
-
   BatchPacer(const PacingOptions& options, size_t proxy_count, size_t log_group_count)
       : full_rate_(options.full_transactions_per_second / static_cast<double>(proxy_count)),
         min_interval_(std::min(options.max_interval,
@@ -32,7 +32,13 @@ class BatchPacer {
         contended_interval_(log_group_count == 1 && proxy_count <= 2 ? min_interval_ / 4
                                                                      : min_interval_),
         max_interval_(options.max_interval),
+        congested_interval_(options.congested_interval * static_cast<int64_t>(proxy_count)),
         interval_(min_interval_) {}
+
+  // A higher latency lengthens the interval only by an eighth of itself.
+  Duration get_max_paced_latency() const {
+    return 2 * std::max(kMaxLatencyInterval, congested_interval_);
+  }
 
   void count_transactions(size_t count) { transaction_count_ += count; }
 
@@ -57,19 +63,23 @@ class BatchPacer {
 
  private:
   static constexpr Duration kMeasurementPeriod = 50ms;
+  // The most that the whole latency of a network adds to the interval, at a low rate too.
+  static constexpr Duration kMaxLatencyInterval = 3ms;
 
   // Under contention latency limits the throughput, so batches overlap more. They are still spread
   // evenly, because a long pause would follow a burst that reaches the limit of open batches.
   Duration get_interval(bool is_contended) const {
     const Duration latency = open_batch_count_ > 0 ? latency_ : Duration();
     if (is_contended) return std::max(contended_interval_, latency / 8);
-    return std::max({interval_, std::min(latency, kMaxLatencyInterval), latency / 8});
+    return std::max({interval_, std::min(latency, kMaxLatencyInterval),
+                     std::min(latency / 2, congested_interval_), latency / 8});
   }
 
   double full_rate_;
   Duration min_interval_;
   Duration contended_interval_;
   Duration max_interval_;
+  Duration congested_interval_;
   Duration interval_;
   Duration latency_{};  // Of the last batch that has ended.
   size_t open_batch_count_ = 0;

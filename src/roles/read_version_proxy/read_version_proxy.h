@@ -8,7 +8,7 @@
 namespace cirrus {
 
 struct ReadVersionProxyOptions {
-  PacingOptions pacing = {100us, 1500us, 160'000};
+  PacingOptions pacing = {100us, 1500us, 160'000, 300us};
   // Batches are also this far apart for each active connection of all proxies, up to the pacing's
   // max_interval. As many clients that send without a pause would cause a longer interval by their
   // rate.

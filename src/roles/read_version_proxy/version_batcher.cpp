@@ -119,7 +119,7 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
   }
   // One batch that waits for a slow log must not delay those that ask other log groups.
   pacer_.record_batch_end(
-      std::min(context_.runtime.get_time() - send_time, 2 * BatchPacer::kMaxLatencyInterval));
+      std::min(context_.runtime.get_time() - send_time, pacer_.get_max_paced_latency()));
   is_contended_ = result.is_ok() && result->is_contended;
   if (is_contended_) context_.runtime.request_polling();
   const auto begin =

@@ -12,6 +12,7 @@ void randomize_pacing(Random& random, PacingOptions& options) {
   options.min_interval = random.draw_duration(0ms, 2ms);
   options.max_interval = random.draw_duration(0ms, 10ms);
   options.full_transactions_per_second = 1000;
+  options.congested_interval = options.max_interval / 2;
 }
 
 }  // namespace

@@ -47,5 +47,19 @@ TEST(BatchPacer, IntervalFollowsTheLatencyWhileABatchIsOpen) {
   EXPECT_EQ(measure_delay(80ms, 0, false), 100us);
 }
 
+TEST(BatchPacer, SlowBatchesOfManyProxiesAreHalfOfTheirLatencyApart) {
+  const auto measure_delay = [](size_t proxy_count, Duration latency, bool is_contended) {
+    BatchPacer pacer({10us, 2ms, 1000, 300us}, proxy_count, 1);
+    for (int count = 0; count < 2; ++count) pacer.record_batch_start(Instant(1s));
+    pacer.record_batch_end(latency);
+    return pacer.get_delay(Instant(1s), is_contended);
+  };
+  EXPECT_EQ(measure_delay(20, 4ms, false), 3ms);
+  EXPECT_EQ(measure_delay(20, 10ms, false), 5ms);
+  EXPECT_EQ(measure_delay(20, 24ms, false), 6ms);
+  EXPECT_EQ(measure_delay(20, 24ms, true), 3ms);
+  EXPECT_EQ(measure_delay(10, 24ms, false), 3ms);
+}
+
 }  // namespace
 }  // namespace cirrus
