@@ -87,8 +87,12 @@ struct ControllerOptions {
   // The bytes that one log should append, and the time for which its disk should hold them.
   double log_bytes_per_second = 64e6;
   Duration log_space_horizon = 600s;
-  // The CPU time that a node with a commit proxy, the sequencer, a resolver or a log should use.
+  // Each of these proxies sends a few hundred confirmations a second, which the log groups share.
+  double read_version_proxies_per_log_group = 10;
+  // The CPU time that a node with a commit proxy, the sequencer or a log should use.
   double commit_node_core_count = 0.7;
+  // A second resolver adds two hops to each commit, so it is added only near saturation.
+  double resolver_node_core_count = 0.9;
   // A further read version proxy needs no recovery, so it is added only near saturation.
   double read_version_node_core_count = 0.9;
   Duration coordinator_replacement_timeout = 10s;

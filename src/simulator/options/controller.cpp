@@ -22,10 +22,12 @@ void randomize_options(Random& random, ControllerOptions& options) {
   if (random.draw_boolean()) {
     options.proxy_packets_per_second = 100;
     options.proxy_bytes_per_second = 150'000;
+    options.read_version_proxies_per_log_group = 2;
     options.log_packets_per_second = 100;
     options.log_bytes_per_second = 100'000;
     if (random.draw_boolean()) {
       options.commit_node_core_count = options.read_version_node_core_count = 0.005;
+      options.resolver_node_core_count = 0.005;
     }
     options.demand_sample_period = random.draw_duration(300ms, 1s);
     options.demand_retention = random.draw_duration(5s, 60s);

@@ -136,16 +136,30 @@ TEST_F(RoleDemandTest, SaturatedReadVersionProxyGetsASecondOnOneMachine) {
 TEST_F(RoleDemandTest, BusySequencerNodeGivesUpItsResolver) {
   add_nodes(18, kStateless);
   reports[1].roles = {{RoleKind::sequencer, 1000}, {RoleKind::resolver, 1001}};
-  EXPECT_EQ(run_cpu_load(0.6, 20s).resolvers, 1);
-  EXPECT_EQ(run_cpu_load(1, 3s).resolvers, 2);
+  EXPECT_EQ(run_cpu_load(0.85, 20s).resolvers, 1);
+  EXPECT_EQ(run_cpu_load(1, 5s).resolvers, 1);
+  EXPECT_EQ(run_cpu_load(1, 5s).resolvers, 2);
   add_nodes(3, kLog);
   const TransactionRoles roles =
       Placement(registry, configuration, 0).place_generation(random)->transaction_roles;
   const std::set<NodeId> nodes{roles.sequencer.node.id, roles.commit_proxies.at(0).node.id,
                                roles.resolvers.at(0).node.id, roles.resolvers.at(1).node.id};
   EXPECT_EQ(nodes.size(), 4);
-  EXPECT_EQ(run_cpu_load(0.6, 3 * options.demand_retention).resolvers, 2);
-  EXPECT_EQ(run_cpu_load(0.5, 2 * options.demand_retention).resolvers, 1);
+  EXPECT_EQ(run_cpu_load(0.75, 3 * options.demand_retention).resolvers, 2);
+  EXPECT_EQ(run_cpu_load(0.7, 2 * options.demand_retention).resolvers, 1);
+}
+
+TEST_F(RoleDemandTest, SequencerWithoutAResolverAddsNone) {
+  add_nodes(18, kStateless);
+  reports[1].roles = {{RoleKind::sequencer, 1000}};
+  EXPECT_EQ(run_cpu_load(1, 20s).resolvers, 1);
+}
+
+TEST_F(RoleDemandTest, ReadVersionProxiesLeaveHostsForTheOtherRolesOfAFleet) {
+  add_nodes(26, kStateless);
+  add_stateless_nodes(32);
+  // The sequencer has a host too.
+  EXPECT_EQ(run_load(250'000, 62'500, 10s), Counts(19, 10));
 }
 
 class LogDemandTest : public RegistryFixture {
@@ -199,6 +213,21 @@ TEST_F(LogDemandTest, GroupsFollowSustainedPackets) {
   EXPECT_EQ(run_load({24'000}, 10s), 3);
   EXPECT_EQ(run_load({}, options.demand_retention / 2), 3);
   EXPECT_EQ(run_load({}, 2 * options.demand_retention), 1);
+}
+
+TEST_F(LogDemandTest, GroupsFollowTheReadVersionProxies) {
+  add_cluster(17, 17);
+  const auto count_groups = [&](size_t proxy_count, Duration duration) {
+    ClusterView view;
+    view.read_version_proxies.resize(proxy_count);
+    registry.get_role_demand().record_generation(view);
+    return run_load({}, duration);
+  };
+  EXPECT_EQ(count_groups(9, 20s), 1);
+  EXPECT_EQ(count_groups(19, 5s), 1);
+  EXPECT_EQ(count_groups(19, 5s), 3);
+  EXPECT_EQ(count_groups(17, 3 * options.demand_retention), 3);
+  EXPECT_EQ(count_groups(4, 3 * options.demand_retention), 1);
 }
 
 TEST_F(LogDemandTest, GroupsFollowTheBytesAndTheUsableSpace) {

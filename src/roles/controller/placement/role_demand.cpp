@@ -1,6 +1,7 @@
 #include "roles/controller/placement/role_demand.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/storage_opening.h"
 
@@ -10,6 +11,10 @@ namespace {
 // The sequencer has half the packets of a commit proxy with this many, and more with each further
 // one.
 constexpr uint32_t kMaxCommitProxiesBesideSequencer = 2;
+
+// Of this many stateless hosts, one has no read version proxy. The controller and the distributor
+// use it, and the distributor receives every written byte during a backup.
+constexpr uint32_t kHostsPerReservedHost = 16;
 
 double compute_increase(uint64_t previous_count, uint64_t count) {
   return static_cast<double>(count - std::min(previous_count, count));
@@ -34,8 +39,12 @@ uint32_t limit_count(const NodeDemand& demand, uint32_t max_count) {
 }  // namespace
 
 void RoleDemand::advance_clock(Duration now) {
-  for (NodeDemand* demand : {&read_version_packets_, &read_version_cpu_, &commit_traffic_,
-                             &commit_cpu_, &resolver_cpu_, &log_traffic_, &log_cpu_}) {
+  log_confirmations_.add_work(to_seconds(now - std::exchange(clock_, now)) *
+                              read_version_proxy_count_ /
+                              options_.read_version_proxies_per_log_group);
+  for (NodeDemand* demand :
+       {&read_version_packets_, &read_version_cpu_, &commit_traffic_, &commit_cpu_, &resolver_cpu_,
+        &log_confirmations_, &log_traffic_, &log_cpu_}) {
     demand->advance_clock(now);
   }
 }
@@ -88,10 +97,13 @@ void RoleDemand::record_cpu_time(const NodeReport& previous, const NodeReport& r
   const bool has_handshakes = background_time > cpu_time / 4;
   const bool has_commit_proxy = has_working_role(report, RoleKind::commit_proxy);
   const bool has_sequencer = has_working_role(report, RoleKind::sequencer);
-  if (has_commit_proxy || has_sequencer || has_working_role(report, RoleKind::resolver)) {
+  const bool has_resolver = has_working_role(report, RoleKind::resolver);
+  if (has_commit_proxy || has_sequencer || has_resolver) {
     if (has_handshakes) return;
     if (has_commit_proxy || has_sequencer) commit_cpu_.add_work(node_seconds);
-    if (!has_commit_proxy) resolver_cpu_.add_work(node_seconds);
+    if (has_resolver && !has_commit_proxy) {
+      resolver_cpu_.add_work(to_seconds(cpu_time) / options_.resolver_node_core_count);
+    }
   } else if (has_working_role(report, RoleKind::log)) {
     log_cpu_.add_work(to_seconds(std::max<Duration>(cpu_time - background_time, 0s)) /
                       options_.commit_node_core_count / replica_count_);
@@ -101,6 +113,7 @@ void RoleDemand::record_cpu_time(const NodeReport& previous, const NodeReport& r
 }
 
 void RoleDemand::record_generation(const ClusterView& view) {
+  read_version_proxy_count_ = view.read_version_proxies.size();
   commit_proxy_count_ = view.transaction_roles.commit_proxies.size();
   resolver_count_ = view.transaction_roles.resolvers.size();
   log_group_count_ = view.state.generations.empty() ? 0 : view.get_generation().log_groups.size();
@@ -108,7 +121,8 @@ void RoleDemand::record_generation(const ClusterView& view) {
 }
 
 void RoleDemand::adopt_excess_load() {
-  for (NodeDemand* demand : {&commit_traffic_, &log_traffic_, &log_cpu_})
+  for (NodeDemand* demand :
+       {&commit_traffic_, &resolver_cpu_, &log_confirmations_, &log_traffic_, &log_cpu_})
     demand->adopt_excess_load();
 }
 
@@ -166,6 +180,7 @@ uint32_t RoleDemand::count_commit_proxies(const NodePool& pool) const {
 
 uint32_t RoleDemand::count_read_version_proxies(const NodePool& pool,
                                                 uint32_t used_host_count) const {
+  used_host_count += pool.host_count / kHostsPerReservedHost;
   const uint32_t free_host_count = pool.host_count - std::min(used_host_count, pool.host_count);
   return std::max(limit_count(read_version_packets_, free_host_count),
                   limit_count(read_version_cpu_, pool.node_count / 3));
@@ -179,8 +194,9 @@ uint32_t RoleDemand::count_log_groups(const NodePools& pools, uint32_t replica_c
     const uint32_t usable_count = std::min(std::max(capacity, 1U) - 1, pools.storage.node_count);
     return std::max(kept_count, usable_count / replica_count);
   };
-  return std::max(limit_count(log_traffic_, compute_max_count(pools.log.host_count)),
-                  limit_count(log_cpu_, compute_max_count(pools.log.node_count)));
+  return std::max({limit_count(log_confirmations_, compute_max_count(pools.log.host_count)),
+                   limit_count(log_traffic_, compute_max_count(pools.log.host_count)),
+                   limit_count(log_cpu_, compute_max_count(pools.log.node_count))});
 }
 
 bool is_sequencer_apart(const TransactionRoles& roles) {

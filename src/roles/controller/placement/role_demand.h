@@ -73,12 +73,15 @@ class RoleDemand {
   NodeDemand read_version_cpu_{options_, kShortSampleCount};
   NodeDemand commit_traffic_{options_, kLongSampleCount};
   NodeDemand commit_cpu_{options_, kShortSampleCount};
-  NodeDemand resolver_cpu_{options_, kShortSampleCount};  // Includes the sequencer's.
-  // These two count log groups.
+  NodeDemand resolver_cpu_{options_, kLongSampleCount};
+  // These three count log groups.
+  NodeDemand log_confirmations_{options_, kLongSampleCount};
   NodeDemand log_traffic_{options_, kLongSampleCount};
   NodeDemand log_cpu_{options_, kLongSampleCount};
 
+  Duration clock_{};
   // Of the current or the last generation.
+  uint32_t read_version_proxy_count_ = 0;
   uint32_t commit_proxy_count_ = 0;
   uint32_t resolver_count_ = 0;
   uint32_t log_group_count_ = 0;
