@@ -9,7 +9,7 @@ otherwise. Paths are below `src/`.
 |---|---|
 | With a client of 0.2.0, reads of the tenant map add no conflict (seen). | The guarantees require a client of 0.3.0 or later. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
-| A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | See `bug-replaced-file-is-zeroed-on-ext4-writeback.md`. |
+| A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | [Fixed](bugs/bug-replaced-file-is-zeroed-on-ext4-writeback.md), unless the process is also killed between the rename and the directory sync. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |

@@ -38,6 +38,7 @@ the cluster had no other spare. Compactions during an opening are now charged in
 In exchange, slow openings are a fault of their own, for every engine: up to 4 s in a tenth of the restarts, and up to 40 s in 30% of the restarts during a `recover`.
 A second model reviewed this by reading. It found the correction justified and the restarts tested more strictly, but no fault left that slows the opening of a received checkpoint.
 A tenth of the permanent failures therefore also delay every opening for up to 90 s.
+Seed 730033 of the `disaster` scenario then ended while a spare was still opening, and its check took the unreported copy for deleted. That check now waits for the opening, and fails if it never ends.
 
 ## Tests
 

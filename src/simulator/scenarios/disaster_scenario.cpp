@@ -1,4 +1,5 @@
 #include "cluster/register/register_client.h"
+#include "cluster/storage_opening.h"
 #include "protocol/controller_messages.h"
 #include "simulator/checks/copy_invariants.h"
 #include "simulator/checks/replica_comparison.h"
@@ -240,8 +241,19 @@ class DisasterRun {
     ledger_.check_rows(last_kept_version_, history.branch_version);
     oracle_.check_missing_rows(ledger_);
     violations_.add_if_error("the replica comparison", compare_replicas(cluster_, kRepairTimeout));
+    wait_for_openings();
     world_.run_for(3s);  // Nodes count their quarantined directories periodically.
     for (const auto& [id, report] : cluster_.inspect().reports) check_lost_commits(report, history);
+  }
+
+  // A node reports its copy only once it has opened it, and a spare delays no repair.
+  void wait_for_openings() {
+    const auto is_opening = [](const auto& entry) { return is_opening_storage(entry.second); };
+    const Duration deadline = world_.get_time() + kRepairTimeout;
+    while (std::ranges::any_of(cluster_.inspect().reports, is_opening)) {
+      if (world_.get_time() >= deadline) return violations_.add("a node never opens its copy");
+      world_.run_for(1s);
+    }
   }
 
   // A late node's disk may be the only one with some commits.
