@@ -195,6 +195,23 @@ TEST_F(PlacementTest, FleetSpreadsEachRoleOverItsOwnNode) {
   EXPECT_FALSE(is_recovery_proposed_within(5s));
 }
 
+TEST_F(PlacementTest, ThirdLogOfANodeIsWorseThanAnEarlierFaultButNotThanARecentOne) {
+  add_nodes(15, kLog);
+  add_nodes(3, kStateless);
+  view.state.configuration.log_group_count = 5;
+  const auto count_logs = [&](NodeId node) {
+    const GenerationRoles roles = *place_generation();
+    return std::ranges::count(list_roles(roles.log_groups, roles.transaction_roles), node,
+                              [](const PlacedRole& role) { return role.instance.node.id; });
+  };
+  for (NodeId node = 4; node <= 15; ++node) registry.record_fault(node);
+  EXPECT_EQ(count_logs(1), 5);
+  run_for(options.fault_penalty_duration / 2);
+  EXPECT_EQ(count_logs(1), 2);
+  run_for(options.fault_penalty_duration);
+  EXPECT_EQ(count_logs(1), 1);
+}
+
 TEST_F(PlacementTest, LightRolesPreferAReadVersionProxyToARoleOfTheGeneration) {
   add_nodes(3, kLog);
   add_nodes(6, kStateless);

@@ -25,6 +25,9 @@ constexpr uint32_t kSlowLinkUnfitness = 64;
 constexpr uint32_t kWrongClockUnfitness = 64;
 constexpr uint32_t kStoppingUnfitness = 128;
 
+// A further log on a node with this many is worse than a log on a node with earlier faults.
+constexpr uint32_t kCrowdedLogCount = 2;
+
 // Above that of any history of faults.
 constexpr uint32_t kHungDiskPenalty = 1'000'000;
 
@@ -227,6 +230,7 @@ void Placement::add_role(const PlacedRole& role) {
   cost_.penalty += cost.penalty;
   cost_.contention += cost.contention;
   ++role_count_;
+  if (role.kind == RoleKind::log) ++candidate.log_count;
   candidate.has_generation_role |=
       !is_light_role(role.kind) && role.kind != RoleKind::read_version_proxy;
   candidate.load += get_role_load(role.kind);
@@ -271,6 +275,11 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
 }
 
 const Placement::Candidate* Placement::find_best_candidate(RoleKind kind, NodeSpan group) const {
+  const auto is_crowded = [kind](const Candidate& candidate) {
+    return kind == RoleKind::log && candidate.log_count >= kCrowdedLogCount;
+  };
+  const bool has_crowded_node =
+      std::ranges::any_of(candidates_, [&](const auto& entry) { return is_crowded(entry.second); });
   const auto get_rank = [&](const Candidate& candidate) {
     const PlacementCost cost = compute_cost(kind, candidate);
     // The generation's first commit waits until each commit proxy's node has the metadata.
@@ -288,10 +297,14 @@ const Placement::Candidate* Placement::find_best_candidate(RoleKind kind, NodeSp
         kind == RoleKind::log && candidate.has_just_failed && !node.availability_zone.empty();
     const size_t colocated_count = is_excluded_from_spread ? configuration_.replica_count
                                                            : count_colocated_members(group, node);
+    // Penalties last for minutes after an outage, and would gather all logs on one node. But the
+    // next attempt must not leave a crowded node for a failing one.
+    const bool is_last_resort =
+        has_crowded_node && (is_crowded(candidate) || candidate.has_just_failed);
     // Every commit waits for a role of the generation, but only its clients for another proxy.
     const bool would_slow_commits = is_light_role(kind) && candidate.has_generation_role;
     return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness,
-                      colocated_count, cost.penalty, would_delay, cost.contention,
+                      colocated_count, is_last_resort, cost.penalty, would_delay, cost.contention,
                       would_slow_commits, rank_client_connections(kind, candidate.record->report),
                       candidate.is_slow, *candidate.zone_load, *candidate.zone_proxy_count);
   };

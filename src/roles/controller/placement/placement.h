@@ -94,6 +94,7 @@ class Placement {
     LinkFaults link_faults;
     uint32_t penalty = 0;
     uint32_t load = 0;
+    uint32_t log_count = 0;
     uint32_t* zone_load = nullptr;
     uint32_t* zone_proxy_count = nullptr;
   };
