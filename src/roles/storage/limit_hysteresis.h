@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <utility>
 
 namespace cirrus::storage {
 
@@ -30,15 +31,21 @@ class LimitHysteresis {
     ++samples_since_peak_;
     if (sample.free_fraction < kPeakFraction) samples_since_peak_ = 0;
     held_bytes_ = std::min(held_bytes_, sample.max_limit_bytes);
-    if (is_ceiling_exceeded(sample.free_fraction)) {
+    const bool was_exceeded =
+        std::exchange(is_exceeded_, is_ceiling_exceeded(sample.free_fraction));
+    if (is_exceeded_) {
       if (samples_since_decrease_ >= kDecreaseSampleCount) {
+        // Other allocations have grown if a smaller table reaches the ceiling.
+        if (!was_exceeded) {
+          held_bytes_ = std::clamp(sample.used_bytes, held_bytes_ - held_bytes_ / 4, held_bytes_);
+        }
         held_bytes_ -= held_bytes_ / kDecreaseDivisor;
         samples_since_decrease_ = 0;
       }
       return sample.limit_bytes;
     }
-    // Other allocations have displaced a table below half of its maximum, or it is still filling.
-    if (sample.free_fraction >= kHoldFraction || held_bytes_ < sample.max_limit_bytes / 2) {
+    // The table is still filling, or other allocations have displaced most of it.
+    if (sample.free_fraction >= kHoldFraction || held_bytes_ < sample.max_limit_bytes / 4) {
       held_bytes_ = std::max(held_bytes_, std::min(sample.used_bytes, sample.limit_bytes));
       return sample.limit_bytes;
     }
@@ -82,6 +89,7 @@ class LimitHysteresis {
   size_t samples_since_decrease_ = kDecreaseSampleCount;
   size_t samples_since_peak_ = 0;
   size_t excess_sample_count_ = 0;
+  bool is_exceeded_ = false;
 };
 
 }  // namespace cirrus::storage

@@ -60,6 +60,9 @@ class MemoryBudget {
                     get_max_value_cache_bytes());
   }
 
+  // Whether the resident size is at the ceiling, and the limits cannot fall further.
+  bool are_limits_minimal() const { return usable_bytes_ <= max_usable_bytes_ / 8; }
+
   size_t get_block_cache_bytes() const { return data_bytes_ / 100 * 2; }
   size_t get_row_table_bytes() const { return usable_bytes_ / 100 * kRowTablePercent; }
 

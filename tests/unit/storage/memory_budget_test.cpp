@@ -49,6 +49,21 @@ TEST_F(SmallNodeBudget, LastingExcessLowersTheLimitsAndThenTheHeldSize) {
   EXPECT_NEAR(run_at_resident_size(195, 1), kTableBytes * 15.0 / 16, 100);
 }
 
+// Connections now take the memory of half of the table, and buffers vary by 6 MiB.
+TEST_F(SmallNodeBudget, TableSettlesAfterOtherAllocationsHaveGrown) {
+  size_t table_bytes = kTableBytes;
+  for (int count = 0; count < 150 * kSamplesPerSecond; ++count) {
+    const size_t buffer_bytes = count / kSamplesPerSecond % 5 == 0 ? 6 * kMebibyte : 0;
+    budget_.set_table_bytes(table_bytes);
+    budget_.adapt_to_resident_bytes(150 * kMebibyte + table_bytes + buffer_bytes);
+    // The table refills at 5 MiB/s, and eviction frees 100 MiB/s.
+    table_bytes = std::clamp(budget_.get_row_table_bytes(), table_bytes - 2 * kMebibyte,
+                             table_bytes + kMebibyte / 10);
+    if (count < 60 * kSamplesPerSecond) continue;
+    ASSERT_GT(budget_.get_row_table_bytes(), 36 * kMebibyte) << "sample " << count;
+  }
+}
+
 TEST_F(SmallNodeBudget, TableGrowsToItsMaximumWhileTheResidentSizeIsConstant) {
   run_at_resident_size(195, 180 * kSamplesPerSecond);
   EXPECT_EQ(budget_.get_row_table_bytes(), max_table_bytes_);

@@ -1,10 +1,16 @@
 #include "roles/storage/rows/memory_manager.h"
 
+#include "base/probe.h"
+
 namespace cirrus::storage {
 namespace {
 
 // These sweeps age every row that is not read meanwhile. Only persistence can free the remainder.
 constexpr uint64_t kMaxSweepCount = Row::kMaxUseCount + 2;
+
+// A few thousand popular rows keep most pages of the row heap resident. So if minimal limits leave
+// the process at its ceiling for this many adaptations (5 s), those rows are evicted too.
+constexpr size_t kMaxMinimalSampleCount = 250;
 
 }  // namespace
 
@@ -13,6 +19,11 @@ bool MemoryManager::adapt_to_resident_bytes(size_t resident_bytes) {
   budget_.set_table_bytes(rows_.get_memory_bytes());
   const size_t cache_bytes = rows_.get_value_cache().get_memory_bytes();
   budget_.adapt_to_resident_bytes(resident_bytes - std::min(resident_bytes, cache_bytes));
+  minimal_sample_count_ = budget_.are_limits_minimal() ? minimal_sample_count_ + 1 : 0;
+  if (minimal_sample_count_ == kMaxMinimalSampleCount) {
+    should_empty_cache_ = true;
+    eviction_needed_.notify_all();
+  }
   adapt_value_cache();
   request_eviction();
   if (budget_.get_max_unpersisted_bytes() == previous_limit) return has_excess_pinned_rows();
@@ -33,13 +44,15 @@ void MemoryManager::adapt_value_cache() {
 
 Task<> MemoryManager::evict_rows() {
   while (true) {
-    co_await eviction_needed_.wait();
+    if (!should_empty_cache_) co_await eviction_needed_.wait();
+    const bool is_emptying = std::exchange(should_empty_cache_, false);
+    if (is_emptying) CIRRUS_PROBE("storage empties its cache to free pages");
     const size_t max_bytes = budget_.get_row_table_bytes();
-    const size_t target_bytes = max_bytes - max_bytes / 1024;
+    const size_t target_bytes = is_emptying ? 0 : max_bytes - max_bytes / 1024;
     const Version version = rows_.get_evictable_version();
     const bool was_overfull = is_table_overfull();
     const uint64_t last_sweep =
-        rows_.get_sweep_count() + (is_eviction_behind() ? kMaxSweepCount : 1);
+        rows_.get_sweep_count() + (is_emptying || is_eviction_behind() ? kMaxSweepCount : 1);
     while (rows_.get_memory_bytes() > target_bytes && rows_.get_sweep_count() <= last_sweep) {
       rows_.evict(target_bytes, slice_row_count_);
       if (was_overfull) notify_memory_freed();

@@ -71,6 +71,8 @@ class MemoryManager {
   // The evictable version at which the last eviction has left the table overfull, or kNever.
   Version exhausted_version_ = kNever;
   bool is_batch_awaiting_space_ = false;
+  size_t minimal_sample_count_ = 0;  // Consecutive adaptations with minimal limits.
+  bool should_empty_cache_ = false;
   Condition memory_freed_;
   Condition eviction_needed_;
 };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "roles/storage/rows/row_heap.h"
 
 namespace cirrus::storage {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 // Allocates `header` followed by a copy of `bytes`.
 template <typename Header>
 Header* allocate_with_bytes(const Header& header, BytesView bytes) {
-  auto* object = new (::operator new(sizeof(Header) + bytes.size())) Header(header);
+  auto* object = new (allocate_row_memory(sizeof(Header) + bytes.size())) Header(header);
   bytes.copy(reinterpret_cast<char*>(object + 1), bytes.size());
   return object;
 }
@@ -63,7 +64,7 @@ void RowIndex::push_revision(Revision*& chain, Version version, OptionalValue va
 
 void RowIndex::pop_revision(Revision*& chain) {
   memory_bytes_ -= get_revision_memory_bytes(chain->value_size);
-  ::operator delete(std::exchange(chain, chain->older));
+  free_row_memory(std::exchange(chain, chain->older));
 }
 
 void RowIndex::clear_revisions(Revision*& chain) {
@@ -73,7 +74,7 @@ void RowIndex::clear_revisions(Revision*& chain) {
 void RowIndex::destroy_row(Row* row) {
   clear_revisions(row->newest);
   memory_bytes_ -= get_row_memory_bytes(row->key_size);
-  ::operator delete(row);
+  free_row_memory(row);
 }
 
 }  // namespace cirrus::storage

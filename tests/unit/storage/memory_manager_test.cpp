@@ -1,0 +1,59 @@
+#include "roles/storage/rows/memory_manager.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/task_group.h"
+
+namespace cirrus::storage {
+namespace {
+
+// A table with a few popular rows, far below its minimal limit.
+class PopularRows : public testing::Test {
+ protected:
+  static constexpr size_t kMemoryBytes = 256 * kMebibyte;
+  static constexpr int kSamplesPerSecond = 50;
+  static constexpr Version kEngineVersion = 10;
+
+  PopularRows() {
+    tasks_.spawn(memory_.evict_rows());
+    rows_.cache_value("popular", "stored", kEngineVersion);
+    rows_.write("changed", "unpersisted", kEngineVersion + 1);
+    for (int count = 0; count < Row::kMaxUseCount; ++count) EXPECT_TRUE(is_cached("popular"));
+  }
+
+  bool is_cached(BytesView key) { return rows_.find(key, kEngineVersion + 1).has_value(); }
+
+  void run_at_resident_size(size_t resident_bytes, int seconds) {
+    for (int count = 0; count < seconds * kSamplesPerSecond; ++count) {
+      memory_.adapt_to_resident_bytes(resident_bytes);
+      scheduler_.run_turn(now_ += 20ms);
+    }
+  }
+
+  Scheduler scheduler_;
+  Instant now_;
+  RowTable rows_{kEngineVersion, 1};
+  MemoryManager memory_{rows_, {.memory_bytes = kMemoryBytes}};
+  TaskGroup tasks_{scheduler_};
+};
+
+TEST_F(PopularRows, OutlastShortExcessesOfTheResidentSize) {
+  for (int cycle = 0; cycle < 5; ++cycle) {
+    run_at_resident_size(kMemoryBytes, 4);
+    run_at_resident_size(kMemoryBytes / 2, 1);
+  }
+  EXPECT_TRUE(is_cached("popular"));
+}
+
+TEST_F(PopularRows, AreEvictedOnceInALastingExcess) {
+  run_at_resident_size(kMemoryBytes, 6);
+  EXPECT_FALSE(is_cached("popular"));
+  EXPECT_EQ(rows_.find("changed", kEngineVersion + 1), KnownValue("unpersisted"));
+
+  rows_.cache_value("popular", "stored", kEngineVersion);
+  run_at_resident_size(kMemoryBytes, 20);
+  EXPECT_TRUE(is_cached("popular"));
+}
+
+}  // namespace
+}  // namespace cirrus::storage
