@@ -70,6 +70,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Leveled or tiered compaction, and separate value files](table-layouts.md)
 - [A reader of our own for RocksDB's tables](table-reader.md)
 - [A cache of single values, and the limits of caching](value-cache.md)
+- [A row table that stayed at its minimum](row-heap.md)
 
 ## Clients and network
 
