@@ -92,6 +92,8 @@ void StorageInvariants::record_committed_delta(const MetadataDelta& delta, Versi
   for (const MetadataChange& change : delta.changes) {
     if (const auto* removal = std::get_if<RemoveTeam>(&change)) {
       teams_[removal->team].min_member_count = 0;
+    } else if (const auto* salvage = std::get_if<Salvage>(&change)) {
+      for (const TeamId id : salvage->abandoned_teams) teams_[id].min_member_count = 0;
     } else if (const auto* update = std::get_if<PutTeam>(&change)) {
       TeamHistory& team = teams_[update->team.id];
       team.min_member_count = std::min(team.min_member_count, update->team.members.size());

@@ -98,6 +98,15 @@ TEST_F(TrimCheck, UncommittedRemovalOfMembersPermitsNoTrimToOneCopy) {
   EXPECT_FALSE(is_trim_accepted(kRetainedVersion));
 }
 
+TEST_F(TrimCheck, LossyRecoveryEndsTheCheckOnlyForTheTeamsThatItRemoves) {
+  const MetadataDelta removal{.changes = {Salvage{.abandoned_teams = {kSourceId}}}};
+  receive_request(ProposeDeltaRequest{removal});
+  commit_delta({.changes = {Salvage{.abandoned_teams = {kDestinationId}}}}, 20);
+  EXPECT_FALSE(is_trim_accepted(kRetainedVersion));
+  commit_delta(removal, 30);
+  EXPECT_TRUE(is_trim_accepted(kRetainedVersion + 1));
+}
+
 TEST_F(TrimCheck, DeltaWithoutAReplyEndsTheExemptionOfATransfer) {
   commit_delta(make_transfer({kSurvivor, kReleasedMember}), 20);
   commit_delta(make_source_update({kSurvivor, kLaggingMember}), 30);
