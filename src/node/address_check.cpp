@@ -41,7 +41,7 @@ Task<Error> AddressCheck::wait_for_address_loss(std::function<bool()> is_registe
   while (true) {
     co_await sleep_for(kRecheckInterval);
     if (is_registered()) continue;
-    const Result<IdentifyReply> owner = co_await ask_nodes(elector_.get_tally().get_contacts());
+    const Result<IdentifyReply> owner = co_await ask_nodes(elector_.get_counter().get_contacts());
     if (!owner.is_ok() || owner->boot_id == context_.boot_id) continue;
     // A stale IP address can lead the coordinator to a node that does not claim this address.
     const Address& address = context_.node.address;
@@ -57,10 +57,10 @@ Task<Error> AddressCheck::wait_for_address_loss(std::function<bool()> is_registe
 }
 
 Task<Status> AddressCheck::confirm_public_address(std::vector<Address> known_nodes) {
-  while (!elector_.get_tally().get_membership().has_value()) co_await elector_.wait_for_change();
+  while (!elector_.get_counter().get_membership().has_value()) co_await elector_.wait_for_change();
   Instant report_time = context_.runtime.get_time() + kReportInterval;
   for (uint32_t failure_count = 0;; ++failure_count) {
-    std::set<Address> nodes = elector_.get_tally().get_contacts();
+    std::set<Address> nodes = elector_.get_counter().get_contacts();
     const bool is_sole_coordinator = nodes == std::set{context_.node.address};
     if (is_sole_coordinator) nodes.insert(known_nodes.begin(), known_nodes.end());
     const Result<IdentifyReply> owner = co_await ask_nodes(std::move(nodes));

@@ -49,9 +49,9 @@ void Campaign::end_term() {
 }
 
 // New coordinators may hear of another candidate before they hear of the controller.
-void Campaign::observe_membership(const ElectionTally& tally, Instant now) {
-  if (!tally.get_membership().has_value()) return;
-  const uint64_t number = tally.get_membership()->number;
+void Campaign::observe_membership(const VoteCounter& counter, Instant now) {
+  if (!counter.get_membership().has_value()) return;
+  const uint64_t number = counter.get_membership()->number;
   if (std::exchange(membership_number_, number) != number && controller_.has_value()) {
     earliest_term_time_ = now + lease_ / 2;
   }
@@ -59,10 +59,10 @@ void Campaign::observe_membership(const ElectionTally& tally, Instant now) {
 
 // Behind a one-way cut, the best candidate still hears a majority, and keeps the votes of a
 // minority.
-void Campaign::end_split_vote(const ElectionTally& tally, Instant now) {
+void Campaign::end_split_vote(const VoteCounter& counter, Instant now) {
   const std::optional<Candidacy> candidacy = get_candidacy();
-  if (!candidacy.has_value() || !tally.is_undelivered(*candidacy) ||
-      tally.find_majority_nominee().has_value()) {
+  if (!candidacy.has_value() || !counter.is_undelivered(*candidacy) ||
+      counter.find_majority_nominee().has_value()) {
     return split_start_time_.reset();
   }
   if (!split_start_time_.has_value()) split_start_time_ = now;
@@ -71,14 +71,14 @@ void Campaign::end_split_vote(const ElectionTally& tally, Instant now) {
   split_start_time_.reset();
 }
 
-void Campaign::update(const ElectionTally& tally, Instant now) {
+void Campaign::update(const VoteCounter& counter, Instant now) {
   const bool was_paused = now - std::exchange(last_update_time_, now) > lease_;
   // The coordinators would send each change of the controller's candidacy to all nodes.
   if (!is_elected()) update_resignation_penalty(now);
-  observe_membership(tally, now);
-  can_reach_majority_ = tally.has_answers_of_majority();
+  observe_membership(counter, now);
+  can_reach_majority_ = counter.has_answers_of_majority();
   if (was_paused) {
-    // The coordinators have dropped the candidacy, and their answers in `tally` predate that.
+    // The coordinators have dropped the candidacy, and their answers in `counter` predate that.
     CIRRUS_PROBE("a candidate was paused for longer than its lease");
     const std::optional<Candidacy> controller = is_elected() ? std::nullopt : controller_;
     end_term();
@@ -86,8 +86,8 @@ void Campaign::update(const ElectionTally& tally, Instant now) {
     return;
   }
 
-  end_split_vote(tally, now);
-  const std::optional<Candidacy> nominee = tally.find_majority_nominee();
+  end_split_vote(counter, now);
+  const std::optional<Candidacy> nominee = counter.find_majority_nominee();
   if (nominee.has_value() && nominee->id == candidacy_.id) {
     last_majority_time_ = now;
     if (base_penalty_.has_value() && now >= earliest_term_time_) {

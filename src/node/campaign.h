@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/random.h"
-#include "cluster/register/election_tally.h"
+#include "cluster/register/vote_counter.h"
 
 namespace cirrus::node {
 
@@ -20,8 +20,8 @@ class Campaign {
   // that each of them gets a term before this node gets another.
   void resign(Instant now);
 
-  // Call after each change of `tally`, and several times per lease.
-  void update(const ElectionTally& tally, Instant now);
+  // Call after each change of `counter`, and several times per lease.
+  void update(const VoteCounter& counter, Instant now);
 
   // What to tell the coordinators.
   std::optional<Candidacy> get_candidacy() const;
@@ -35,8 +35,8 @@ class Campaign {
   void end_term();
   void record_resignation(Instant now);
   void update_resignation_penalty(Instant now);
-  void end_split_vote(const ElectionTally& tally, Instant now);
-  void observe_membership(const ElectionTally& tally, Instant now);
+  void end_split_vote(const VoteCounter& counter, Instant now);
+  void observe_membership(const VoteCounter& counter, Instant now);
 
   Random& random_;
   Duration lease_;

@@ -46,19 +46,19 @@ Task<Error> ClusterMembership::follow_coordinators() {
     CIRRUS_CO_RETURN_IF_ERROR(check_cluster());
     // After a forced change, no previous coordinator may be left to name the new ones.
     // Superseded ones that return would confirm their membership, which drops this contact again.
-    const std::optional<Membership>& followed = elector_.get_tally().get_membership();
+    const std::optional<Membership>& followed = elector_.get_counter().get_membership();
     const bool is_superseded =
         followed.has_value() &&
         coordinator_.get_membership_number() / kMembershipsPerEpoch > followed->get_epoch();
     if (own_membership_number != coordinator_.get_membership_number() ||
-        (is_superseded && !elector_.get_tally().get_contacts().contains(context_.node.address))) {
+        (is_superseded && !elector_.get_counter().get_contacts().contains(context_.node.address))) {
       own_membership_number = coordinator_.get_membership_number();
       elector_.add_contact(context_.node.address);
     }
     report_missing_controller();
-    const ElectionTally& tally = elector_.get_tally();
-    const uint64_t instance_id = tally.get_confirmed_instance_id();
-    const std::optional<Membership>& membership = tally.get_confirmed_membership();
+    const VoteCounter& counter = elector_.get_counter();
+    const uint64_t instance_id = counter.get_confirmed_instance_id();
+    const std::optional<Membership>& membership = counter.get_confirmed_membership();
     if (membership.has_value() && membership->instance_id == instance_id) {
       adopt_restore_id(*membership);
       coordinator_.observe_membership(*membership);
@@ -73,7 +73,7 @@ Task<Error> ClusterMembership::follow_coordinators() {
 }
 
 void ClusterMembership::add_coordinator_contacts(const ClusterState& state) {
-  if (elector_.get_tally().find_majority_nominee().has_value()) return;
+  if (elector_.get_counter().find_majority_nominee().has_value()) return;
   for (const NodeInfo& node : state.coordinators) elector_.add_contact(node.address);
 }
 
@@ -83,7 +83,7 @@ void ClusterMembership::adopt_restore_id(const Membership& membership) {
   for (const NodeInfo& node : membership.coordinators) {
     const std::optional<uint64_t> restore_id =
         context_.transport.find_peer_restore_id(node.address);
-    if (restore_id.has_value() && elector_.get_tally().has_announced(node.address, membership)) {
+    if (restore_id.has_value() && elector_.get_counter().has_announced(node.address, membership)) {
       return context_.transport.bind_to_restore(*restore_id);
     }
   }
@@ -100,13 +100,13 @@ Task<> ClusterMembership::join_instance(uint64_t instance_id) {
 }
 
 Status ClusterMembership::check_cluster() const {
-  const ElectionTally& tally = elector_.get_tally();
+  const VoteCounter& counter = elector_.get_counter();
   if (identity_.instance_id == 0) {
     // A node with data keeps trying: the fault may be on the other side.
-    const std::optional<Error> refusal = tally.find_refusal_of_majority();
+    const std::optional<Error> refusal = counter.find_refusal_of_majority();
     return refusal.has_value() ? Status(*refusal) : Status();
   }
-  const uint64_t instance_id = tally.get_confirmed_instance_id();
+  const uint64_t instance_id = counter.get_confirmed_instance_id();
   if (instance_id == 0 || instance_id == identity_.instance_id) return {};
   return make_error(ErrorCode::wrong_cluster,
                     "data directory {} belongs to instance {:x} of cluster '{}', but the "
@@ -125,12 +125,12 @@ void ClusterMembership::update_cluster_file(const Membership& membership) {
 
 void ClusterMembership::report_missing_controller() {
   const Instant now = context_.runtime.get_time();
-  const ElectionTally& tally = elector_.get_tally();
-  if (tally.find_majority_nominee().has_value()) last_report_time_ = now;
+  const VoteCounter& counter = elector_.get_counter();
+  if (counter.find_majority_nominee().has_value()) last_report_time_ = now;
   if (now - last_report_time_ < 2 * kReportInterval) return;
   last_report_time_ = now;
   context_.runtime.log(Severity::warning, "controller_missing", "{}",
-                       tally.describe_missing_controller().message);
+                       counter.describe_missing_controller().message);
 }
 
 // Every coordinator that the node knows may have been replaced during a pause or a partition. The
@@ -139,7 +139,7 @@ void ClusterMembership::report_missing_controller() {
 Task<> ClusterMembership::search_for_coordinators() {
   while (true) {
     co_await sleep_until_tick(context_.runtime, kSearchInterval);
-    if (elector_.get_tally().find_majority_nominee().has_value()) continue;
+    if (elector_.get_counter().find_majority_nominee().has_value()) continue;
     if (const std::shared_ptr<const ClusterView>& view = context_.views.get()) {
       add_coordinator_contacts(view->state);
     } else if (identity_.published_value.has_value()) {
@@ -161,7 +161,7 @@ Task<> ClusterMembership::search_later_epochs() {
     co_await sleep_for(kEpochSearchInterval);
     // Superseded coordinators may elect a controller, but it publishes no view. Its address
     // may be that of the earlier term that published `view`.
-    const std::optional<Candidacy> nominee = elector_.get_tally().find_majority_nominee();
+    const std::optional<Candidacy> nominee = elector_.get_counter().find_majority_nominee();
     const ClusterView* view = context_.views.get().get();
     const bool has_current_view =
         nominee && view != nullptr && view->controller == nominee->address && is_view_current_();
@@ -175,7 +175,7 @@ Task<> ClusterMembership::search_later_epochs() {
     while (const auto completion = co_await calls.read_next()) {
       const auto& [node, state] = *completion;
       if (!state.is_ok() || !state->membership) continue;
-      const bool is_first_membership = !elector_.get_tally().get_membership().has_value() &&
+      const bool is_first_membership = !elector_.get_counter().get_membership().has_value() &&
                                        state->membership->instance_id == membership.instance_id;
       if (is_first_membership || state->membership->has_later_epoch(membership)) {
         elector_.add_contact(node);

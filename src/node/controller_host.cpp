@@ -90,7 +90,7 @@ Task<> ControllerHost::serve_terms() {
   while (true) {
     while (!campaign.is_elected()) co_await elector_.wait_for_change();
     const uint64_t term_id = campaign.get_controller()->id;
-    const std::set<Address>& contacts = elector_.get_tally().get_contacts();
+    const std::set<Address>& contacts = elector_.get_counter().get_contacts();
     context_.runtime.log(Severity::info, "controller_elected", "term {:x}", term_id);
     controller_ =
         start_controller(context_, *options_.roles.controller, {contacts.begin(), contacts.end()},
@@ -106,7 +106,7 @@ Task<> ControllerHost::serve_terms() {
 Task<> ControllerHost::wait_until_term_ends(uint64_t term_id) {
   const Campaign& campaign = elector_.get_campaign();
   const auto get_confirmed_number = [this] {
-    const std::optional<Membership>& membership = elector_.get_tally().get_confirmed_membership();
+    const std::optional<Membership>& membership = elector_.get_counter().get_confirmed_membership();
     return membership.has_value() ? membership->number : 0;
   };
   const uint64_t first_number = get_confirmed_number();

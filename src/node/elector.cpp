@@ -22,14 +22,14 @@ Elector::Elector(rpc::Transport& transport, const Address& address,
       runtime_(transport.get_runtime()),
       address_(address),
       lease_(lease),
-      tally_(std::move(coordinators)),
+      counter_(std::move(coordinators)),
       campaign_(runtime_.get_random(), address, lease),
       tasks_(runtime_.get_scheduler()) {
   tasks_.spawn(run_campaign());
 }
 
 void Elector::add_contact(const Address& address) {
-  tally_.add_contact(address);
+  counter_.add_contact(address);
   request_update();
 }
 
@@ -66,7 +66,7 @@ Task<> Elector::watch_coordinator(Address address, Watch& watch) {
       } else {
         watch.id = 0;
       }
-      tally_.record_answer(address, std::move(state));
+      counter_.record_answer(address, std::move(state));
       request_update();
     }
     co_await sleep_for(apply_backoff(kMinRetryDelay, failure_count, kMaxRetryDelay));
@@ -82,7 +82,7 @@ Task<> Elector::run_campaign() {
     const bool has_news = std::exchange(is_update_needed_, false);
     const Instant now = runtime_.get_time();
     update_watches();
-    campaign_.update(tally_, now);
+    campaign_.update(counter_, now);
 
     const bool is_renewal_due =
         std::exchange(sent_lease, get_lease()) != get_lease() || now >= renewal_time;
@@ -99,7 +99,7 @@ Task<> Elector::run_campaign() {
 }
 
 void Elector::update_watches() {
-  const std::set<Address>& contacts = tally_.get_contacts();
+  const std::set<Address>& contacts = counter_.get_contacts();
   std::erase_if(watches_, [&](const auto& entry) { return !contacts.contains(entry.first); });
   for (const Address& address : contacts) {
     const auto [entry, is_new] = watches_.try_emplace(address, runtime_.get_scheduler());

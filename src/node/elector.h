@@ -18,7 +18,7 @@ class Elector {
           Duration lease);
 
   const Campaign& get_campaign() const { return campaign_; }
-  const ElectionTally& get_tally() const { return tally_; }
+  const VoteCounter& get_counter() const { return counter_; }
 
   // Resumes after each answer of a coordinator, and when the controller changes.
   Suspension wait_for_change(Duration timeout = kNoTimeout) { return changed_.wait(timeout); }
@@ -53,7 +53,7 @@ class Elector {
   Address address_;
   Duration lease_;
   Duration term_lease_ = lease_;
-  ElectionTally tally_;
+  VoteCounter counter_;
   Campaign campaign_;
   bool is_update_needed_ = false;
   Condition update_needed_;

@@ -119,7 +119,7 @@ Task<> LinkMonitor::probe_own_port(std::function<bool()> is_awaiting_view) {
 // A machine's firewall need not apply within the machine, so only other zones count.
 Task<bool> LinkMonitor::detect_blocked_port() {
   std::vector<Address> peers;
-  if (const std::optional<Membership>& membership = elector_.get_tally().get_membership()) {
+  if (const std::optional<Membership>& membership = elector_.get_counter().get_membership()) {
     for (const NodeInfo& coordinator : membership->coordinators) {
       if (coordinator.zone != context_.node.zone) peers.push_back(coordinator.address);
     }

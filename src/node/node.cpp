@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 #include "base/software_version.h"
-#include "cluster/disaster_recovery/unused_data.h"
+#include "cluster/disaster_recovery/orphaned_data.h"
 #include "cluster/link_service.h"
 #include "cluster/status/cluster_health.h"
 #include "node/address_check.h"
@@ -35,8 +35,9 @@ namespace {
 
 // Coordinators and the logs of earlier generations are replicas that the cluster can do without.
 bool has_transaction_role(const ClusterView& view, NodeId node) {
-  return std::ranges::any_of(list_duties(view), [node](const NodeDuty& duty) {
-    return duty.node.id == node && duty.is_current && duty.kind != RoleKind::coordinator;
+  return std::ranges::any_of(list_role_assignments(view), [node](const RoleAssignment& assignment) {
+    return assignment.node.id == node && assignment.is_current &&
+           assignment.kind != RoleKind::coordinator;
   });
 }
 
@@ -114,7 +115,7 @@ class Node {
                   store_result(make_task<NodeFence>(exchange.wait_for_fence()), fence));
     if (fence.has_value()) co_return *fence;
     if (error->code != ErrorCode::history_diverged) co_return *error;
-    const std::set<Address>& coordinators = elector_.get_tally().get_contacts();
+    const std::set<Address>& coordinators = elector_.get_counter().get_contacts();
     co_return NodeFence{error->message, {coordinators.begin(), coordinators.end()}};
   }
 

@@ -22,8 +22,8 @@ RevocationList::RevocationList(RoleContext context, const Elector& elector, bool
       lease_(context.node.get_storage_endpoint().service),
       service_(context.transport, kRevocationService),
       tasks_(context.runtime.get_scheduler()) {
-  tally_.confirm_ids(stored_ids);
-  apply_tally();
+  counter_.confirm_ids(stored_ids);
+  apply_counter();
   if (has_tls) service_.add_handler(this, &RevocationList::handle_list);
   tasks_.spawn(follow_views());
 }
@@ -44,8 +44,8 @@ Error RevocationList::make_unconfirmed_error(rpc::CredentialId id) const {
                     context_.runtime.get_disk().get_file_system().get_root_path());
 }
 
-void RevocationList::apply_tally() {
-  context_.transport.set_revoked_credentials(tally_.list_refused_ids());
+void RevocationList::apply_counter() {
+  context_.transport.set_revoked_credentials(counter_.list_refused_ids());
   if (verification_transport_.has_value())
     verification_transport_->set_revoked_credentials(get_ids());
   const uint64_t checksum = compute_revocation_checksum(get_ids());
@@ -54,7 +54,8 @@ void RevocationList::apply_tally() {
 
 void RevocationList::report_dispute() {
   std::string sources;
-  for (const Address& source : tally_.list_disputed_sources()) sources += " " + source.to_string();
+  for (const Address& source : counter_.list_disputed_sources())
+    sources += " " + source.to_string();
   if (std::exchange(has_reported_dispute_, !sources.empty()) || sources.empty()) return;
   context_.runtime.log(Severity::warning, "revocations_disputed",
                        "unconfirmed lists revoke the servers at{}; start a majority of the "
@@ -63,7 +64,7 @@ void RevocationList::report_dispute() {
 }
 
 rpc::Transport& RevocationList::select_transport() {
-  if (!tally_.has_pending_lists()) return context_.transport;
+  if (!counter_.has_pending_lists()) return context_.transport;
   if (!verification_transport_.has_value()) {
     verification_transport_.emplace(context_.runtime, context_.transport.get_options());
     verification_transport_->set_revoked_credentials(get_ids());
@@ -77,9 +78,9 @@ Task<> RevocationList::follow_views() {
     co_await context_.views.wait_for_change();
     const std::vector<uint64_t>& ids =
         context_.views.get()->state.configuration.revoked_credentials;
-    if (tally_.are_ids_confirmed(ids)) continue;
-    tally_.confirm_ids(ids);
-    apply_tally();
+    if (counter_.are_ids_confirmed(ids)) continue;
+    counter_.confirm_ids(ids);
+    apply_counter();
   }
 }
 
@@ -93,7 +94,7 @@ Task<> RevocationList::run_exchanges() {
     context_.runtime.get_random().shuffle(connected_peers);
     if (!connected_peers.empty()) peers.insert(connected_peers.front());
     const std::vector<Address> outdated_peers = co_await fetch_lists(
-        elector_.get_tally().get_contacts(), std::move(peers), kExchangeTimeout);
+        elector_.get_counter().get_contacts(), std::move(peers), kExchangeTimeout);
     const ExchangeRevocationsRequest request{{context_.node.address}};
     for (const Address& peer : outdated_peers) {
       context_.transport.send({peer, kRevocationService}, request);
@@ -129,22 +130,22 @@ Task<std::vector<Address>> RevocationList::fetch_lists(std::set<Address> coordin
   // The empty list of a node that has not joined the cluster refutes nothing.
   if (context_.transport.get_instance_id() == 0) coordinator_count -= own_count;
   // Applied any earlier, a forged list could close the connection that delivers the true one.
-  if (tally_.has_pending_lists()) {
-    if (2 * coordinator_count > coordinators.size()) tally_.resolve_lists(coordinators);
-    apply_tally();
+  if (counter_.has_pending_lists()) {
+    if (2 * coordinator_count > coordinators.size()) counter_.resolve_lists(coordinators);
+    apply_counter();
   }
   co_return outdated_peers;
 }
 
 void RevocationList::record_list(const Address& peer, const rpc::Credential& credential,
                                  const std::vector<uint64_t>& ids) {
-  if (tally_.are_ids_confirmed(ids)) return;
+  if (counter_.are_ids_confirmed(ids)) return;
   // A peer with this node's credential is revoked only if this node is.
   if (credential.id == context_.transport.get_options().tls->get_credential().id) {
-    tally_.confirm_ids(ids);
-    apply_tally();
+    counter_.confirm_ids(ids);
+    apply_counter();
   } else {
-    tally_.record_list(peer, credential, ids);
+    counter_.record_list(peer, credential, ids);
   }
 }
 
@@ -156,7 +157,7 @@ Result<ListRevocationsReply> RevocationList::handle_list(const ListRevocationsRe
 Task<Result<rpc::Empty>> RevocationList::handle_exchange(ExchangeRevocationsRequest request) {
   std::set<Address> peers(request.peers.begin(), request.peers.end());
   const Instant arrival_time = context_.runtime.get_time();
-  co_await fetch_lists(elector_.get_tally().get_contacts(), std::move(peers),
+  co_await fetch_lists(elector_.get_counter().get_contacts(), std::move(peers),
                        kRequestedExchangeTimeout);
   const std::optional<uint64_t> id = request.operator_credential_id;
   if (id.has_value() &&

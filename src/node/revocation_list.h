@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/revocation_tally.h"
+#include "cluster/revocation_counter.h"
 #include "cluster/role.h"
 #include "node/elector.h"
 #include "node/revocation_lease.h"
@@ -21,7 +21,7 @@ class RevocationList {
                  const std::vector<uint64_t>& stored_ids);
 
   // The confirmed ids, in ascending order.
-  const std::vector<uint64_t>& get_ids() const { return tally_.get_confirmed_ids(); }
+  const std::vector<uint64_t>& get_ids() const { return counter_.get_confirmed_ids(); }
   Suspension wait_for_change() { return changed_.wait(); }
 
   // Each exchange in which a majority of the coordinators answers renews this lease.
@@ -34,7 +34,7 @@ class RevocationList {
   Task<> start_exchanges(std::vector<Address> coordinators);
 
  private:
-  void apply_tally();
+  void apply_counter();
   void report_dispute();
   rpc::Transport& select_transport();
   Task<> follow_views();
@@ -49,7 +49,7 @@ class RevocationList {
 
   RoleContext context_;
   const Elector& elector_;
-  RevocationTally tally_;
+  RevocationCounter counter_;
   RevocationLease lease_;
   bool has_reported_dispute_ = false;
   // Refuses only the confirmed ids, so that a forged list cannot block the lists that refute it.

@@ -31,7 +31,7 @@ std::optional<Address> choose_source(rpc::Transport& transport, const ViewFollow
 }
 
 struct ListFetch {
-  RevocationTally& tally;
+  RevocationCounter& counter;
   std::vector<Address> sources;
   size_t failure_count = 0;
   Condition changed;
@@ -49,7 +49,7 @@ Task<> fetch_list(rpc::Transport& transport, Address node, ListFetch& fetch) {
       call.is_ready() ? call.take_result() : Error{ErrorCode::timed_out, {}};
   const std::optional<rpc::Credential> credential = transport.find_server_credential(node);
   if (credential.has_value() && reply.is_ok()) {
-    fetch.tally.record_list(node, *credential, reply->ids.value_or(std::vector<uint64_t>()));
+    fetch.counter.record_list(node, *credential, reply->ids.value_or(std::vector<uint64_t>()));
     fetch.sources.push_back(node);
   } else {
     ++fetch.failure_count;
@@ -60,14 +60,14 @@ Task<> fetch_list(rpc::Transport& transport, Address node, ListFetch& fetch) {
 // Returns the coordinators that have answered. Only the first call uses `transport`.
 Task<std::vector<Address>> fetch_coordinator_lists(rpc::Transport& transport,
                                                    std::vector<Address> coordinators,
-                                                   RevocationTally& tally) {
+                                                   RevocationCounter& counter) {
   Runtime& runtime = transport.get_runtime();
   runtime.get_random().shuffle(coordinators);
   rpc::Transport temporary_transport(runtime, transport.get_options());
-  ListFetch fetch{tally};
+  ListFetch fetch{counter};
   TaskGroup calls(runtime.get_scheduler());
   for (size_t call_count = 0; fetch.sources.size() + fetch.failure_count < coordinators.size();) {
-    const bool is_disputed = !tally.list_disputed_sources().empty();
+    const bool is_disputed = !counter.list_disputed_sources().empty();
     if (fetch.sources.size() >= kInitialSourceCount && !is_disputed) break;
     const size_t target_count = fetch.failure_count == 0 && !is_disputed
                                     ? std::min(kInitialSourceCount, coordinators.size())
@@ -82,60 +82,60 @@ Task<std::vector<Address>> fetch_coordinator_lists(rpc::Transport& transport,
 }
 
 // Opens no connection, because all clients learn of a revocation within one kFetchInterval.
-Task<> fetch_other_lists(rpc::Transport& transport, Address source, RevocationTally& tally) {
+Task<> fetch_other_lists(rpc::Transport& transport, Address source, RevocationCounter& counter) {
   std::vector<Address> nodes = transport.list_connected_peers();
   std::erase(nodes, source);
   transport.get_runtime().get_random().shuffle(nodes);
   nodes.resize(std::min(nodes.size(), kComparedSourceCount));
-  ListFetch fetch{tally};
+  ListFetch fetch{counter};
   for (const Address& node : nodes) co_await fetch_list(transport, node, fetch);
 }
 
 // Called before the last fetch, it would let a forged list close the connection of the true one.
 void enforce_lists(rpc::Transport& transport, const std::vector<Address>& coordinators,
-                   RevocationTally& tally) {
-  tally.resolve_lists({coordinators.begin(), coordinators.end()});
-  transport.set_revoked_credentials(tally.list_refused_ids());
+                   RevocationCounter& counter) {
+  counter.resolve_lists({coordinators.begin(), coordinators.end()});
+  transport.set_revoked_credentials(counter.list_refused_ids());
 }
 
 // Servers that revoke each other all stay refused until further coordinators answer.
 Task<> resolve_dispute(rpc::Transport& transport, const ClusterFile& cluster_file,
-                       RevocationTally& tally) {
+                       RevocationCounter& counter) {
   Runtime& runtime = transport.get_runtime();
-  for (uint32_t failure_count = 0; tally.has_pending_lists(); ++failure_count) {
+  for (uint32_t failure_count = 0; counter.has_pending_lists(); ++failure_count) {
     co_await sleep_for(
         draw_backoff(runtime.get_random(), failure_count, kRetryInterval, kFetchInterval));
     rpc::Transport verification_transport(runtime, transport.get_options());
-    co_await fetch_coordinator_lists(verification_transport, cluster_file.coordinators, tally);
-    enforce_lists(transport, cluster_file.coordinators, tally);
+    co_await fetch_coordinator_lists(verification_transport, cluster_file.coordinators, counter);
+    enforce_lists(transport, cluster_file.coordinators, counter);
   }
 }
 
 }  // namespace
 
-Task<RevocationTally> fetch_initial_revocations(rpc::Transport& transport,
-                                                std::vector<Address> coordinators) {
-  RevocationTally tally;
+Task<RevocationCounter> fetch_initial_revocations(rpc::Transport& transport,
+                                                  std::vector<Address> coordinators) {
+  RevocationCounter counter;
   if (transport.get_options().tls == nullptr || coordinators.size() < kInitialSourceCount) {
-    co_return tally;
+    co_return counter;
   }
   // Only the first connection stays open, for the view.
   const std::vector<Address> sources =
-      co_await fetch_coordinator_lists(transport, coordinators, tally);
+      co_await fetch_coordinator_lists(transport, coordinators, counter);
   // The search for a view begins with connected nodes, and so does not retry the silent ones.
   if (!sources.empty() && transport.list_connected_peers().empty()) {
-    ListFetch fetch{tally};
+    ListFetch fetch{counter};
     co_await fetch_list(transport, sources.front(), fetch);
   }
-  enforce_lists(transport, coordinators, tally);
+  enforce_lists(transport, coordinators, counter);
   // The connection to a revoked server closes in this turn.
   co_await wait_for_phase(TurnPhase::next_turn);
-  co_return tally;
+  co_return counter;
 }
 
 Task<> follow_revocations(rpc::Transport& transport, ViewFollower& follower, rpc::TlsContext& tls,
-                          const ClusterFile& cluster_file, RevocationTally tally) {
-  co_await resolve_dispute(transport, cluster_file, tally);
+                          const ClusterFile& cluster_file, RevocationCounter counter) {
+  co_await resolve_dispute(transport, cluster_file, counter);
   ListRevocationsRequest request{compute_revocation_checksum({})};
   for (Duration interval = kFetchInterval;;) {
     const bool has_view_changed =
@@ -148,20 +148,20 @@ Task<> follow_revocations(rpc::Transport& transport, ViewFollower& follower, rpc
     auto call = transport.call({*node, kRevocationService}, request);
     const Result<ListRevocationsReply> reply = co_await call.get_result(kFetchTimeout);
     if (!reply.is_ok() || !reply->ids.has_value()) continue;
-    if (!tally.are_ids_confirmed(*reply->ids)) {
-      tally.record_list(*node, *credential, *reply->ids);
-      co_await fetch_other_lists(transport, *node, tally);
-      enforce_lists(transport, cluster_file.coordinators, tally);
-      co_await resolve_dispute(transport, cluster_file, tally);
+    if (!counter.are_ids_confirmed(*reply->ids)) {
+      counter.record_list(*node, *credential, *reply->ids);
+      co_await fetch_other_lists(transport, *node, counter);
+      enforce_lists(transport, cluster_file.coordinators, counter);
+      co_await resolve_dispute(transport, cluster_file, counter);
     }
-    if (tally.are_ids_confirmed(*reply->ids)) {
+    if (counter.are_ids_confirmed(*reply->ids)) {
       request.known_checksum = compute_revocation_checksum(*reply->ids);
     } else {
       // The list may be true: a connection outlasts the renewal of its server's credential.
       interval = kRetryInterval;
     }
     // A process that cannot write the file enforces the list regardless.
-    static_cast<void>(tls.get_revocation_file().append_ids(tally.get_confirmed_ids()));
+    static_cast<void>(tls.get_revocation_file().append_ids(counter.get_confirmed_ids()));
   }
 }
 

@@ -71,7 +71,7 @@ Suspension ViewFollower::back_off(uint32_t failure_count) {
 
 Task<> ViewFollower::run_checks() {
   if (const auto& tls = options_.transport.tls) {
-    RevocationTally revocations =
+    RevocationCounter revocations =
         co_await fetch_initial_revocations(transport_, discovery_.get_cluster_file().coordinators);
     tasks_.spawn(follow_revocations(transport_, *this, *tls, discovery_.get_cluster_file(),
                                     std::move(revocations)));

@@ -17,8 +17,8 @@ constexpr Duration kNodeStartPollInterval = 100ms;
 constexpr size_t kMaxSupersededCoordinatorCount = 32;
 
 // Asks the nodes at `addresses`, and the nodes that their answers name.
-Task<std::vector<NodeKnowledge>> survey_nodes(rpc::Transport& transport,
-                                              std::vector<Address> addresses) {
+Task<std::vector<NodeKnowledge>> collect_node_inventory(rpc::Transport& transport,
+                                                        std::vector<Address> addresses) {
   std::vector<NodeKnowledge> nodes;
   HashSet<Address> asked_addresses;
   const auto add_addresses = [&](const std::optional<RegisterValue>& value) {
@@ -32,11 +32,11 @@ Task<std::vector<NodeKnowledge>> survey_nodes(rpc::Transport& transport,
       if (asked_addresses.insert(address).second) new_addresses.push_back(address);
     }
     if (new_addresses.empty()) co_return nodes;
-    const RegisterSurvey survey =
-        co_await survey_register(transport, new_addresses, SurveyExtent::all);
+    const RegisterInventory inventory =
+        co_await collect_register_inventory(transport, new_addresses, InventoryExtent::all);
     CallSet<ReadRegisterReply, ReadPublishedValueReply> calls(transport.get_runtime(),
                                                               kAnswerTimeout);
-    for (const ReadRegisterReply& reply : survey.replies) {
+    for (const ReadRegisterReply& reply : inventory.replies) {
       calls.add(reply,
                 transport.call({reply.node.address, kNodeService}, ReadPublishedValueRequest{}));
     }
@@ -165,7 +165,8 @@ Status check_retired_nodes(const ClusterState& state, const VoterSet& coordinato
 
 Task<Status> change_coordinators(rpc::Transport& transport, std::vector<Address> addresses,
                                  VoterSet coordinators) {
-  const std::vector<NodeKnowledge> answers = co_await survey_nodes(transport, std::move(addresses));
+  const std::vector<NodeKnowledge> answers =
+      co_await collect_node_inventory(transport, std::move(addresses));
   const Result<std::vector<NodeKnowledge>> nodes = omit_superseded_nodes(answers, coordinators);
   CIRRUS_CO_RETURN_IF_ERROR(nodes);
   const Result<RegisterValue> value = choose_forced_value(*nodes);
@@ -190,12 +191,13 @@ Task<Result<VoterSet>> identify_started_nodes(rpc::Transport& transport,
   const Runtime& runtime = transport.get_runtime();
   const Instant deadline = runtime.get_time() + kNodeStartTimeout;
   while (true) {
-    const RegisterSurvey survey = co_await survey_register(transport, addresses, SurveyExtent::all);
+    const RegisterInventory inventory =
+        co_await collect_register_inventory(transport, addresses, InventoryExtent::all);
     const auto may_be_starting = [](const Error& error) {
       return error.code == ErrorCode::request_not_sent || error.code == ErrorCode::unknown_service;
     };
-    if (std::ranges::none_of(survey.errors, may_be_starting) || runtime.get_time() >= deadline) {
-      co_return identify_nodes(survey);
+    if (std::ranges::none_of(inventory.errors, may_be_starting) || runtime.get_time() >= deadline) {
+      co_return identify_nodes(inventory);
     }
     co_await sleep_for(kNodeStartPollInterval);
   }

@@ -11,7 +11,7 @@ constexpr Duration kTenantListTimeout = 10s;
 }  // namespace
 
 // A node lists its data directory for this reply, so a hung disk gives none.
-Task<Status> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies) {
+Task<Status> fetch_former_copies(rpc::Transport& transport, CopyInventory& copies) {
   CallSet<NodeId, FormerCopies> calls(transport.get_runtime(), kReplyTimeout);
   for (const auto& [node, copy] : copies) {
     calls.add(node,
@@ -19,7 +19,7 @@ Task<Status> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies) 
   }
   Status status;
   while (auto completion = co_await calls.read_next()) {
-    SurveyedCopy& copy = copies.at(completion->key);
+    InventoriedCopy& copy = copies.at(completion->key);
     if (completion->result.is_ok()) {
       copy.former_copies = std::move(completion->result->copies);
     } else if (copy.has_quarantined_data) {
@@ -32,7 +32,7 @@ Task<Status> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies) 
   co_return status;
 }
 
-Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopySurvey& copies,
+Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopyInventory& copies,
                                      DescribeCopyRequest request, std::set<NodeId> nodes_to_close) {
   std::vector<std::pair<NodeId, rpc::Call<CopyDescription>>> calls;
   for (const auto& [node, copy] : copies) {

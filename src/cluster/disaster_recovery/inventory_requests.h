@@ -10,13 +10,13 @@ namespace cirrus {
 
 // Sets the description of each node of `copies`. `request` has `should_strand` for
 // `nodes_to_close`. Fails if a node does not describe its copy; its entry then stays unchanged.
-Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopySurvey& copies,
+Task<Status> fetch_copy_descriptions(rpc::Transport& transport, CopyInventory& copies,
                                      DescribeCopyRequest request,
                                      std::set<NodeId> nodes_to_close = {});
 
 // Sets the former copies of each node of `copies` that answers. Fails if a node with quarantined
 // data does not.
-Task<Status> fetch_former_copies(rpc::Transport& transport, CopySurvey& copies);
+Task<Status> fetch_former_copies(rpc::Transport& transport, CopyInventory& copies);
 
 // Returns the request for the tenants whose creation `metadata` lacks.
 ListKnownTenantsRequest make_tenant_request(const Metadata& metadata);

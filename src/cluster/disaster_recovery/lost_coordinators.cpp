@@ -13,10 +13,10 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kQueryTimeout = 30s;
 constexpr Duration kStragglerTimeout = 2s;
 
-bool has_caught_up_majority(const RegisterSurvey& survey) {
-  if (!survey.newest_state.value.has_value()) return false;
-  QuorumCounter quorum(survey.newest_state.value->get_voter_sets());
-  for (const ReadRegisterReply& reply : survey.replies) {
+bool has_caught_up_majority(const RegisterInventory& inventory) {
+  if (!inventory.newest_state.value.has_value()) return false;
+  QuorumCounter quorum(inventory.newest_state.value->get_voter_sets());
+  for (const ReadRegisterReply& reply : inventory.replies) {
     if (reply.is_caught_up) quorum.record_success(reply.node);
   }
   return quorum.is_reached();
@@ -54,8 +54,8 @@ Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(
     rpc::Transport& transport, std::vector<Address> coordinators) {
   const Instant deadline = transport.get_runtime().get_time() + kMinWaitDuration;
   while (true) {
-    const RegisterSurvey listed =
-        co_await survey_register(transport, coordinators, SurveyExtent::majority);
+    const RegisterInventory listed =
+        co_await collect_register_inventory(transport, coordinators, InventoryExtent::majority);
     if (has_caught_up_majority(listed)) co_return std::nullopt;
     if (transport.get_runtime().get_time() < deadline) {
       co_await sleep_for(kPollInterval);
@@ -63,8 +63,8 @@ Task<std::optional<CoordinatorReplacement>> find_lost_coordinators(
     }
     const std::optional<RegisterValue>& value = listed.newest_state.value;
     if (!value.has_value()) co_return std::nullopt;
-    const RegisterSurvey voters = co_await survey_register(
-        transport, get_addresses(value->membership.coordinators), SurveyExtent::all);
+    const RegisterInventory voters = co_await collect_register_inventory(
+        transport, get_addresses(value->membership.coordinators), InventoryExtent::all);
     co_return plan_replacement(voters.newest_state.value.value_or(*value), voters.replies);
   }
 }

@@ -17,7 +17,7 @@ struct OutdatedRows {
 // Unless they are in quarantine, rows that are still their team's end where its stream does, and so
 // do all streams of its group.
 bool may_have_longer_stream(const SalvageSources& sources, const OutdatedRows& rows) {
-  const SurveyedCopy& copy = sources.get_survey().at(rows.node);
+  const InventoriedCopy& copy = sources.get_inventory().at(rows.node);
   const auto is_dropped = [&](const HeldRange& held) {
     return held.dropped_version != 0 && !held.range.intersect(rows.range).is_empty();
   };
@@ -128,11 +128,11 @@ std::vector<StreamSegment> list_segments(const SalvageSources& sources, const St
 }
 
 RowContinuations predict_continued_rows(const Metadata& metadata, const ClusterState& state,
-                                        const StreamScans& scans, CopySurvey& survey) {
-  const SalvageSources sources(metadata, state, survey);
+                                        const StreamScans& scans, CopyInventory& inventory) {
+  const SalvageSources sources(metadata, state, inventory);
   RowContinuations continuations;
   for (const OutdatedRows& rows : list_outdated_rows(sources)) {
-    CopyDescription& copy = survey.at(rows.node).description;
+    CopyDescription& copy = inventory.at(rows.node).description;
     for (const KeyRange& range : split_at_moves(rows.range, metadata, scans, copy)) {
       const std::vector<StreamSegment> segments = list_segments(
           sources, scans, range, rows.version, find_last_stream(copy, range.begin, rows.version));
@@ -167,13 +167,13 @@ StreamScanPlan plan_stream_scans(const SalvageSources& sources) {
   StreamScanPlan plan{.forced_timeline = sources.get_forced_timeline()};
   for (const OutdatedRows& rows : list_outdated_rows(sources))
     plan.row_versions.insert(rows.version);
-  for (const auto& [node, copy] : sources.get_survey()) {
+  for (const auto& [node, copy] : sources.get_inventory()) {
     for (const FormerCopy& former : copy.former_copies)
       add_former_copy(sources, former.description, plan);
   }
   if (plan.row_versions.empty()) return plan;
   for (const auto& [id, team] : sources.get_metadata().get_teams()) plan.teams.insert(id);
-  for (const auto& [node, copy] : sources.get_survey()) {
+  for (const auto& [node, copy] : sources.get_inventory()) {
     const TeamId id = copy.description.team;
     if (id != kNoTeam) plan.teams.insert(id);
   }
@@ -181,11 +181,11 @@ StreamScanPlan plan_stream_scans(const SalvageSources& sources) {
 }
 
 RowContinuations predict_best_sources(const Metadata& metadata, const ClusterState& state,
-                                      const StreamScans& scans, CopySurvey& survey) {
-  choose_former_copies(metadata, state, survey, [&](CopySurvey& candidate) {
+                                      const StreamScans& scans, CopyInventory& inventory) {
+  choose_former_copies(metadata, state, inventory, [&](CopyInventory& candidate) {
     predict_continued_rows(metadata, state, scans, candidate);
   });
-  return predict_continued_rows(metadata, state, scans, survey);
+  return predict_continued_rows(metadata, state, scans, inventory);
 }
 
 }  // namespace cirrus

@@ -43,9 +43,9 @@ StreamScanPlan plan_stream_scans(const SalvageSources& sources);
 
 using RowContinuations = std::map<NodeId, ContinueRowsMessage>;
 
-// Chooses the former copies of `survey`, and adds the rows that the nodes will hold once they have
-// applied the returned messages.
+// Chooses the former copies of `inventory`, and adds the rows that the nodes will hold once they
+// have applied the returned messages.
 RowContinuations predict_best_sources(const Metadata& metadata, const ClusterState& state,
-                                      const StreamScans& scans, CopySurvey& survey);
+                                      const StreamScans& scans, CopyInventory& inventory);
 
 }  // namespace cirrus

@@ -116,7 +116,7 @@ class RecoveryPlanner {
         continue;
       newest_version = std::max(newest_version, find_version(node, copy.description));
     }
-    state.history.timelines.back().forecast_version = newest_version;
+    state.history.timelines.back().planned_version = newest_version;
     for (auto& [node, copy] : copies_)
       copy.description.point.version = find_version(node, copy.description);
   }
@@ -242,7 +242,7 @@ class RecoveryPlanner {
     std::vector<PlanSource> plan_sources;
     for (const auto& [node, range_count] : range_counts) {
       if (node == 0) continue;
-      const SurveyedCopy& copy = copies_.at(node);
+      const InventoriedCopy& copy = copies_.at(node);
       const RowVersion version = sources.get_row_version(copy.description);
       const bool is_damaged = copy.description.is_damaged;
       if (copy.description.state == following && sources.is_newest(version) && !is_damaged)
@@ -340,7 +340,7 @@ class RecoveryPlanner {
   RecoveryInventory& inventory_;
   const ClusterState& state_;
   const Metadata& metadata_;
-  CopySurvey& copies_;
+  CopyInventory& copies_;
   std::map<NodeId, HistoryPoint> fork_points_;  // Where copies reach an UnappliedFork.
   std::set<TeamId> replaying_teams_;  // Each has a copy that has yet to reach its stream, and will.
 };

@@ -36,7 +36,7 @@ struct RecoveryInventory {
   ClusterState recovered_state;
   std::optional<GenerationEnd> generation_end;  // Unset while the last generation runs.
   Metadata metadata;                            // What the logs of `recovered_state` supply.
-  CopySurvey copies;                            // Before they read those logs.
+  CopyInventory copies;                         // Before they read those logs.
   std::map<NodeId, Version> applied_versions;   // They include uncommitted versions in memory.
   std::map<NodeId, StreamObstacle> obstacles;
   KnownTenants known_tenants;

@@ -19,12 +19,12 @@ bool is_better_source(const RangeSource& source, const RangeSource& other) {
 // copy is abandoned, and a copy that is ahead of the metadata decides which tenants exist. The
 // team of a following copy must keep `min_following_count` other copies.
 bool is_needed_by_team(const SalvageSources& sources, NodeId node, int64_t min_following_count) {
-  const CopyDescription& copy = sources.get_survey().at(node).description;
+  const CopyDescription& copy = sources.get_inventory().at(node).description;
   if (copy.state == absent) return false;
   const RowVersion version = sources.get_row_version(copy);
   if (copy.state == stranded && !sources.is_ahead_of_metadata(version)) return false;
   const int64_t teammate_count =
-      std::ranges::count_if(sources.get_survey(), [&](const auto& entry) {
+      std::ranges::count_if(sources.get_inventory(), [&](const auto& entry) {
         const CopyDescription& other = entry.second.description;
         return entry.first != node && !entry.second.former_copy_id.has_value() &&
                !other.is_damaged && other.team == copy.team &&
@@ -72,15 +72,16 @@ std::vector<HeldRange> compare_former_ranges(const SalvageSources& sources,
   return parts;
 }
 
-void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey,
-                          const RowPredictor& predict_rows) {
-  // It refers to `survey`. The loops below do not use its newest version, which becomes outdated.
-  const SalvageSources sources(metadata, state, survey);
+void choose_former_copies(const Metadata& metadata, const ClusterState& state,
+                          CopyInventory& inventory, const RowPredictor& predict_rows) {
+  // It refers to `inventory`. The loops below do not use its newest version, which becomes
+  // outdated.
+  const SalvageSources sources(metadata, state, inventory);
   // Only with current logs can a team gain replicas before the loss is accepted.
   const int64_t min_following_count =
       sources.are_logs_current() ? std::max<int64_t>(state.configuration.replica_count, 2) - 1 : 1;
   std::set<std::tuple<RowVersion, NodeId, size_t>, std::greater<>> candidates;
-  for (const auto& [node, copy] : survey) {
+  for (const auto& [node, copy] : inventory) {
     if (copy.description.state == changing) continue;
     for (size_t index = 0; index < copy.former_copies.size(); ++index) {
       candidates.emplace(sources.get_row_version(copy.former_copies[index].description), node,
@@ -88,12 +89,12 @@ void choose_former_copies(const Metadata& metadata, const ClusterState& state, C
     }
   }
   const auto predict_sources = [&] {
-    CopySurvey predicted = survey;
+    CopyInventory predicted = inventory;
     if (predict_rows) predict_rows(predicted);
     return SalvageSources(metadata, state, predicted).find_sources(true);
   };
   for (const auto& [version, node, index] : candidates) {
-    SurveyedCopy& copy = survey.at(node);
+    InventoriedCopy& copy = inventory.at(node);
     if (copy.former_copy_id.has_value() || is_needed_by_team(sources, node, min_following_count))
       continue;
     const FormerCopy& former = copy.former_copies[index];

@@ -1,7 +1,7 @@
 #pragma once
 
 // A quarantined FormerCopy is a source of the ranges for which no other copy is as new. A node
-// serves one copy, so a chosen one replaces its node's own copy in the survey.
+// serves one copy, so a chosen one replaces its node's own copy in the inventory.
 
 #include <functional>
 
@@ -18,14 +18,14 @@ std::vector<HeldRange> compare_former_ranges(const SalvageSources& sources,
                                              const RangeMap<RangeSource>& best_sources,
                                              const CopyDescription& former);
 
-// Adds to a survey the rows that its copies would hold after reading the logs.
-using RowPredictor = std::function<void(CopySurvey&)>;
+// Adds to an inventory the rows that its copies would hold after reading the logs.
+using RowPredictor = std::function<void(CopyInventory&)>;
 
 // Chooses former copies, newest first. One is chosen only if it improves the source of a range, and
 // if other nodes supply all rows and tenants of its node's own copy at the same or a later version.
 // Both conditions count the rows of `predict_rows`. The ranges for which another copy is as new
 // count as incomplete.
-void choose_former_copies(const Metadata& metadata, const ClusterState& state, CopySurvey& survey,
-                          const RowPredictor& predict_rows = {});
+void choose_former_copies(const Metadata& metadata, const ClusterState& state,
+                          CopyInventory& inventory, const RowPredictor& predict_rows = {});
 
 }  // namespace cirrus

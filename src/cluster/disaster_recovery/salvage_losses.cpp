@@ -10,7 +10,7 @@ namespace cirrus {
 namespace {
 
 bool is_unscanned_member(const SalvageSources& sources, NodeId node, TeamId team_id) {
-  const CopyDescription& copy = sources.get_survey().at(node).description;
+  const CopyDescription& copy = sources.get_inventory().at(node).description;
   if (!copy.is_scan_pending) return false;
   const Team* team = sources.get_metadata().find_team_of_node(node);
   return team_id == kNoTeam || team_id == copy.team || (team != nullptr && team->id == team_id);
@@ -37,7 +37,7 @@ LossId compute_loss_id(const SalvageSources& sources, TeamId team, const TeamLos
                         entry.value->own_version);
   }
   // The scan may find rows, which the operator must see before any acceptance.
-  for (const auto& [node, copy] : sources.get_survey()) {
+  for (const auto& [node, copy] : sources.get_inventory()) {
     if (is_unscanned_member(sources, node, team))
       text += fmt::format(" before the scan of {}", node);
   }
@@ -78,7 +78,7 @@ bool is_team_down(const SalvageSources& sources, TeamId id) {
   const Team* team = sources.get_metadata().find_team(id);
   if (team == nullptr || !sources.find_nodes_of_teams({id}).empty()) return false;
   return std::ranges::none_of(team->members, [&](const TeamMember& member) {
-    return std::ranges::any_of(sources.get_survey(), [&](const auto& entry) {
+    return std::ranges::any_of(sources.get_inventory(), [&](const auto& entry) {
       return entry.second.holder.node.address == member.node.address;
     });
   });
@@ -91,7 +91,7 @@ bool is_within_outcome_bucket(const KeyRange& range) {
 }
 
 // Whether a former copy on the node of `copy` would reduce `loss`.
-bool has_better_former_copy(const SalvageSources& sources, const SurveyedCopy& copy,
+bool has_better_former_copy(const SalvageSources& sources, const InventoriedCopy& copy,
                             const TeamLoss& loss) {
   if (copy.former_copies.empty()) return false;
   // No copy is better for the ranges outside `loss`.
@@ -113,7 +113,7 @@ bool is_unchanged_bootstrap_copy(const SalvageSources& sources, TeamId team_id,
                                  const RangeSource& source) {
   const Team* team = sources.get_metadata().find_team(team_id);
   if (source.node == 0 || team == nullptr || !sources.are_logs_current()) return false;
-  const CopyDescription& copy = sources.get_survey().at(source.node).description;
+  const CopyDescription& copy = sources.get_inventory().at(source.node).description;
   return team->find_member(source.node) != nullptr && !team->seed_copy_id.has_value() &&
          team->seed_version == copy.point.version &&
          source.version == sources.get_row_version(copy) && sources.was_never_writable(*team);
@@ -125,7 +125,7 @@ LostRows describe_rows(const SalvageSources& sources, const RangeSource& source,
   names.erase(std::ranges::unique(names).begin(), names.end());
   LostRows rows{.tenants = std::move(names)};
   if (source.node == 0) return rows;
-  const SurveyedCopy& copy = sources.get_survey().at(source.node);
+  const InventoriedCopy& copy = sources.get_inventory().at(source.node);
   rows.best_copy = copy.holder.node.address;
   if (source.version.is_exact && !sources.is_newest(source.version) &&
       !sources.may_be_abandoned(copy.description)) {
@@ -162,13 +162,13 @@ LossesByTeam find_newest_ranges(const SalvageSources& sources) {
   return select_ranges(sources, true);
 }
 
-std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const LossesByTeam& losses,
-                                     const std::vector<LossId>& accepted_losses) {
+std::set<TeamId> find_blocked_teams(const SalvageSources& sources, const LossesByTeam& losses,
+                                    const std::vector<LossId>& accepted_losses) {
   std::set<TeamId> teams;
   for (const auto& [team, loss] : losses) {
     if (std::ranges::count(accepted_losses, loss.id) == 0) teams.insert(team);
   }
-  for (const auto& [node, copy] : sources.get_survey()) {
+  for (const auto& [node, copy] : sources.get_inventory()) {
     const TeamId team = copy.description.team;
     if (copy.description.state == CopyDescription::State::changing && losses.contains(team))
       teams.insert(team);
@@ -230,7 +230,7 @@ std::vector<LossReport> describe_losses(const SalvageSources& sources, const Los
   std::vector<LossReport> reports;
   for (const auto& [team, loss] : losses) {
     reports.push_back({.id = loss.id, .team = team, .is_team_down = is_team_down(sources, team)});
-    for (const auto& [node, copy] : sources.get_survey()) {
+    for (const auto& [node, copy] : sources.get_inventory()) {
       if (copy.description.team == team &&
           copy.description.state == CopyDescription::State::changing) {
         reports.back().waiting_copies.push_back(copy.holder.node.address);

@@ -29,8 +29,8 @@ LossesByTeam find_newest_ranges(const SalvageSources& sources);
 // Returns the teams that the salvage must leave unchanged: those whose loss is not accepted or
 // may yet be prevented by a changing, an unscanned or an unused former copy, and those that need a
 // copy of such a team.
-std::set<TeamId> find_deferred_teams(const SalvageSources& sources, const LossesByTeam& losses,
-                                     const std::vector<LossId>& accepted_losses);
+std::set<TeamId> find_blocked_teams(const SalvageSources& sources, const LossesByTeam& losses,
+                                    const std::vector<LossId>& accepted_losses);
 
 // `former_tenants` are those of metadata that the logs have lost. The salvage removes the ones that
 // neither the logs nor a copy know, so a loss affects them too.

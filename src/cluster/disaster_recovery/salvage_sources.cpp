@@ -27,22 +27,22 @@ KeyRange round_to_shard(KeyRange range) {
 }  // namespace
 
 SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& state,
-                               const CopySurvey& survey, Version committed_version)
+                               const CopyInventory& inventory, Version committed_version)
     : metadata_(metadata),
       state_(state),
       history_(state.history),
-      survey_(survey),
+      inventory_(inventory),
       forced_timeline_(history_.find_forced_timeline_after(metadata.get_salvage_version())),
       first_unsalvaged_version_(forced_timeline_.start_version),
       newest_version_(committed_version) {
   if (metadata.is_reset()) include_unsalvaged_forks();
   newest_version_ = std::max({newest_version_, forced_timeline_.fork_version,
-                              forced_timeline_.forecast_version.value_or(0)});
+                              forced_timeline_.planned_version.value_or(0)});
   for (const Timeline& timeline : history_.timelines) {
     if (timeline.start_version <= forced_timeline_.start_version) continue;
-    newest_version_ = std::max(newest_version_, timeline.forecast_version.value_or(0));
+    newest_version_ = std::max(newest_version_, timeline.planned_version.value_or(0));
   }
-  for (const auto& [node, copy] : survey) {
+  for (const auto& [node, copy] : inventory) {
     if (copy.description.state != stranded) continue;
     newest_version_ = std::max(newest_version_, get_row_version(copy.description).shared_version);
   }
@@ -53,7 +53,7 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
 // others.
 void SalvageSources::include_unsalvaged_forks() {
   Version max_row_version = 0;
-  for (const auto& [node, copy] : survey_) {
+  for (const auto& [node, copy] : inventory_) {
     max_row_version = std::max(max_row_version, get_row_version(copy.description).shared_version);
   }
   first_unsalvaged_version_ =
@@ -74,7 +74,7 @@ bool SalvageSources::may_be_abandoned(const CopyDescription& copy) const {
 
 RowVersion SalvageSources::get_row_version(const CopyDescription& copy) const {
   RowVersion position = get_position_version(copy);
-  // A forecast advances `point` over the entries that the logs can supply, which may include the
+  // A dry run advances `point` over the entries that the logs can supply, which may include the
   // correction of a seed, or a salvage.
   const std::optional<UncorrectedSeed>& seed = copy.uncorrected_seed;
   if (seed.has_value() && (copy.point.version < seed->first_entry_version ||
@@ -171,8 +171,8 @@ bool SalvageSources::is_newest_version_unproven() const {
   if (!metadata_.is_reset()) return false;
   std::map<TeamId, size_t> copy_counts;
   std::set<TeamId> newest_teams;
-  for (const auto& [node, surveyed] : survey_) {
-    const CopyDescription& copy = surveyed.description;
+  for (const auto& [node, inventoried] : inventory_) {
+    const CopyDescription& copy = inventoried.description;
     if (copy.state != stranded && copy.state != following) continue;
     ++copy_counts[copy.team];
     if (is_newest(get_row_version(copy))) newest_teams.insert(copy.team);
@@ -203,7 +203,7 @@ Version SalvageSources::count_missing_versions(Version version) const {
 Version SalvageSources::find_last_version_before(const Timeline& timeline) const {
   Version version = timeline.fork_version;
   if (timeline.is_lossless()) return version;
-  for (const auto& [node, copy] : survey_) {
+  for (const auto& [node, copy] : inventory_) {
     const RowVersion rows = get_row_version(copy.description);
     if (rows.is_exact && rows.shared_version < timeline.start_version &&
         (copy.description.uncorrected_seed.has_value() ||
@@ -218,7 +218,7 @@ bool SalvageSources::are_later_commits_in_streams(Version version) const {
   for (const Timeline* earlier = &history_.find_forced_timeline_after(version);
        earlier->start_version < forced_timeline_.start_version;
        earlier = &history_.find_forced_timeline_after(earlier->start_version)) {
-    if (earlier->forecast_version != earlier->get_fork_version(std::nullopt)) return false;
+    if (earlier->planned_version != earlier->get_fork_version(std::nullopt)) return false;
   }
   return !history_.is_lost(std::min(version, forced_timeline_.get_fork_version(std::nullopt)));
 }
@@ -243,8 +243,8 @@ RowVersion SalvageSources::get_range_version(const HeldRange& held,
 
 RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) const {
   std::set<std::tuple<RowVersion, bool, bool, NodeId, KeyRange>> candidates;
-  for (const auto& [node, surveyed] : survey_) {
-    const CopyDescription& copy = surveyed.description;
+  for (const auto& [node, inventoried] : inventory_) {
+    const CopyDescription& copy = inventoried.description;
     if (copy.state != stranded && (copy.state != following || !includes_following)) continue;
     const RowVersion version = get_row_version(copy);
     for (const HeldRange& held : copy.ranges) {
@@ -262,7 +262,7 @@ RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) cons
 
 std::set<NodeId> SalvageSources::find_nodes_of_teams(const std::set<TeamId>& teams) const {
   std::set<NodeId> nodes;
-  for (const auto& [node, copy] : survey_) {
+  for (const auto& [node, copy] : inventory_) {
     const Team* team = metadata_.find_team_of_node(node);
     if ((team != nullptr && teams.contains(team->id)) || teams.contains(copy.description.team)) {
       nodes.insert(node);

@@ -11,7 +11,7 @@
 
 namespace cirrus {
 
-struct SurveyedCopy {
+struct InventoriedCopy {
   TeamMember holder;
   CopyDescription description;
   bool is_drained = false;
@@ -22,7 +22,7 @@ struct SurveyedCopy {
 };
 
 // The running storage nodes.
-using CopySurvey = std::map<NodeId, SurveyedCopy>;
+using CopyInventory = std::map<NodeId, InventoriedCopy>;
 
 // The best copy of a range; `node` is 0 if there is none.
 struct RangeSource {
@@ -36,13 +36,13 @@ struct RangeSource {
 class SalvageSources {
  public:
   // A copy that ends below `committed_version` is not the newest, even if no log or copy is newer.
-  // Nor is one that ends below the `forecast_version` of a timeline that awaits the salvage.
-  SalvageSources(const Metadata& metadata, const ClusterState& state, const CopySurvey& survey,
-                 Version committed_version = 0);
+  // Nor is one that ends below the `planned_version` of a timeline that awaits the salvage.
+  SalvageSources(const Metadata& metadata, const ClusterState& state,
+                 const CopyInventory& inventory, Version committed_version = 0);
 
   const Metadata& get_metadata() const { return metadata_; }
   const ClusterState& get_state() const { return state_; }
-  const CopySurvey& get_survey() const { return survey_; }
+  const CopyInventory& get_inventory() const { return inventory_; }
   Version get_newest_version() const { return newest_version_; }
 
   RowVersion get_row_version(const CopyDescription& copy) const;
@@ -95,7 +95,7 @@ class SalvageSources {
   // Chooses among the stranded copies, and also among the following ones if `includes_following`.
   RangeMap<RangeSource> find_sources(bool includes_following) const;
 
-  // The surveyed nodes that are members of `teams`, or hold a copy of one.
+  // The inventoried nodes that are members of `teams`, or hold a copy of one.
   std::set<NodeId> find_nodes_of_teams(const std::set<TeamId>& teams) const;
 
   // Returns a bound of the tenant numbers that the current history has in common with the abandoned
@@ -114,7 +114,7 @@ class SalvageSources {
   const Metadata& metadata_;
   const ClusterState& state_;
   const History& history_;
-  const CopySurvey& survey_;
+  const CopyInventory& inventory_;
   Timeline forced_timeline_;  // No transaction has committed since.
   // A recovery with a lower start version has abandoned the copies that it cut off.
   Version first_unsalvaged_version_;

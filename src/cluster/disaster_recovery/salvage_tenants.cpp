@@ -15,8 +15,8 @@ constexpr size_t kMaxTenantChangeCount = 5'000;
 // A team that owns no range may not have been told of all tenants.
 const CopyDescription* find_copy_ahead_of_metadata(const SalvageSources& sources) {
   const CopyDescription* newest = nullptr;
-  for (const auto& [node, surveyed] : sources.get_survey()) {
-    const CopyDescription& copy = surveyed.description;
+  for (const auto& [node, inventoried] : sources.get_inventory()) {
+    const CopyDescription& copy = inventoried.description;
     if (std::ranges::none_of(copy.ranges, &HeldRange::is_owned)) continue;
     const RowVersion version = sources.get_row_version(copy);
     if (!sources.is_ahead_of_metadata(version)) continue;
@@ -49,13 +49,13 @@ uint64_t find_last_shared_number(const CopyDescription& copy, uint64_t fork_numb
 // Returns the sorted tenants that are missing from `ids`, but have rows on a chosen copy. `ids` are
 // those of `newest`, or of the metadata if that is null.
 std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
-                                           const std::set<TeamId>& deferred_teams,
+                                           const std::set<TeamId>& blocked_teams,
                                            const CopyDescription* newest,
                                            const std::vector<TenantId>& ids) {
   const Metadata& metadata = sources.get_metadata();
   RangeMap<RangeSource> best_sources = sources.find_sources(true);
   for (const auto shard : metadata.get_shards()) {
-    if (deferred_teams.contains(shard.value.owner)) best_sources.assign(shard.get_range(), {});
+    if (blocked_teams.contains(shard.value.owner)) best_sources.assign(shard.get_range(), {});
   }
   std::vector<TenantId> current_history_ids = ids;
   if (newest == nullptr) {
@@ -73,8 +73,8 @@ std::vector<TenantId> find_further_tenants(const SalvageSources& sources,
   }
   std::set<TenantId> further_ids;
   std::set<TenantId> ids_without_source;
-  for (const auto& [node, surveyed] : sources.get_survey()) {
-    const CopyDescription& copy = surveyed.description;
+  for (const auto& [node, inventoried] : sources.get_inventory()) {
+    const CopyDescription& copy = inventoried.description;
     const RowVersion version = sources.get_row_version(copy);
     // The destination of a move may hold the newest rows before it owns any range.
     if (sources.is_ahead_of_metadata(version) &&
@@ -115,12 +115,12 @@ TenantsById index_tenants(const std::vector<TenantInfo>& tenants) {
 }
 
 TenantDifference select_tenants(const SalvageSources& sources,
-                                const std::set<TeamId>& deferred_teams) {
+                                const std::set<TeamId>& blocked_teams) {
   const std::vector<TenantId> metadata_ids = list_sorted_tenant_ids(sources.get_metadata());
   const CopyDescription* newest = find_copy_ahead_of_metadata(sources);
   const std::vector<TenantId>& ids = newest == nullptr ? metadata_ids : newest->tenants;
   std::vector<TenantId> selected_ids;
-  std::ranges::merge(ids, find_further_tenants(sources, deferred_teams, newest, ids),
+  std::ranges::merge(ids, find_further_tenants(sources, blocked_teams, newest, ids),
                      std::back_inserter(selected_ids));
   TenantDifference difference{subtract_ids(metadata_ids, selected_ids),
                               subtract_ids(selected_ids, metadata_ids)};

@@ -20,10 +20,10 @@ struct TenantDifference {
 
 // Selects the tenants of the metadata or of the newest copy, whichever is later. Adds those that an
 // abandoned history has created, if their rows come from its copy and are outside the shards of
-// `deferred_teams`. Those of deferred or empty ranges are added too if a later one is, because the
+// `blocked_teams`. Those of deferred or empty ranges are added too if a later one is, because the
 // next salvage would take them for deleted.
 TenantDifference select_tenants(const SalvageSources& sources,
-                                const std::set<TeamId>& deferred_teams);
+                                const std::set<TeamId>& blocked_teams);
 
 inline constexpr BytesView kRecoveredNamePrefix = "recovered-";
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/quotas/rate_quota.h"
-#include "cluster/quotas/write_tally.h"
+#include "cluster/quotas/write_counter.h"
 #include "cluster/role.h"
 #include "protocol/rate_limiter_messages.h"
 
@@ -106,7 +106,7 @@ class TenantMeter {
   OperationKind kind_;
   HashMap<TenantId, Meter> meters_;
   std::vector<OperationSample> samples_;  // Since the last report. Their counts are in meters_.
-  WriteTally writes_;
+  WriteCounter writes_;
   std::vector<TeamId> lagging_teams_;
   MetadataVersion metadata_version_ = 0;  // Of the quotas in meters_.
   bool is_rate_limiter_missing_ = false;

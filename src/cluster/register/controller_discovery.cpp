@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/call_set.h"
-#include "cluster/register/election_tally.h"
+#include "cluster/register/vote_counter.h"
 
 namespace cirrus {
 namespace {
@@ -22,13 +22,13 @@ ControllerDiscovery::ControllerDiscovery(rpc::Transport& transport, ClusterFile 
       on_change_(std::move(on_change)) {}
 
 Task<Result<Address>> ControllerDiscovery::find_controller() {
-  ElectionTally tally(cluster_file_.coordinators);
+  VoteCounter counter(cluster_file_.coordinators);
   CallSet<Address, ElectionState> calls(transport_.get_runtime(), kAnswerTimeout);
   HashSet<Address> asked_addresses;
   HashSet<Address> retried_addresses;
   std::optional<Candidacy> nominee;
   while (!nominee.has_value() || !nominee->is_elected) {
-    for (const Address& address : tally.get_contacts()) {
+    for (const Address& address : counter.get_contacts()) {
       if (!asked_addresses.insert(address).second) continue;
       calls.add(address, transport_.call({address, kCoordinatorService}, GetElectionRequest{}));
     }
@@ -40,21 +40,21 @@ Task<Result<Address>> ControllerDiscovery::find_controller() {
       asked_addresses.erase(completion->key);
       continue;
     }
-    tally.record_answer(completion->key, std::move(completion->result));
-    nominee = tally.find_majority_nominee();
-    if (tally.has_answers_of_majority()) calls.shorten_timeout(kStragglerTimeout);
+    counter.record_answer(completion->key, std::move(completion->result));
+    nominee = counter.find_majority_nominee();
+    if (counter.has_answers_of_majority()) calls.shorten_timeout(kStragglerTimeout);
   }
 
-  CIRRUS_CO_RETURN_IF_ERROR(check_instance(tally.get_confirmed_instance_id()));
-  if (const std::optional<Membership>& membership = tally.get_confirmed_membership()) {
+  CIRRUS_CO_RETURN_IF_ERROR(check_instance(counter.get_confirmed_instance_id()));
+  if (const std::optional<Membership>& membership = counter.get_confirmed_membership()) {
     update_coordinators(get_addresses(membership->coordinators));
   }
-  if (const std::optional<Error> refusal = tally.find_refusal_of_majority();
-      refusal.has_value() && !tally.has_answers_of_majority()) {
+  if (const std::optional<Error> refusal = counter.find_refusal_of_majority();
+      refusal.has_value() && !counter.has_answers_of_majority()) {
     co_return *refusal;
   }
-  if (!nominee.has_value()) nominee = tally.find_likely_controller();
-  if (!nominee.has_value()) co_return tally.describe_missing_controller();
+  if (!nominee.has_value()) nominee = counter.find_likely_controller();
+  if (!nominee.has_value()) co_return counter.describe_missing_controller();
   co_return nominee->address;
 }
 

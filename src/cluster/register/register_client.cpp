@@ -36,12 +36,12 @@ Task<Status> RegisterClient::find_newest_value() {
   if (known_state_.value.has_value()) {
     append_missing(addresses, known_state_.value->state.coordinators);
   }
-  const RegisterSurvey survey =
-      co_await survey_register(transport_, std::move(addresses), SurveyExtent::majority);
-  known_state_.merge(survey.newest_state);
+  const RegisterInventory inventory = co_await collect_register_inventory(
+      transport_, std::move(addresses), InventoryExtent::majority);
+  known_state_.merge(inventory.newest_state);
   if (known_state_.value.has_value()) co_return Status();
-  if (!survey.errors.empty())
-    co_return Error{ErrorCode::unavailable, survey.errors.front().message};
+  if (!inventory.errors.empty())
+    co_return Error{ErrorCode::unavailable, inventory.errors.front().message};
   co_return make_error(ErrorCode::unavailable, "no coordinator holds a cluster state");
 }
 

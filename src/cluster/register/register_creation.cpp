@@ -45,19 +45,20 @@ Task<Status> write_first_value(rpc::Transport& transport, const ClusterState& st
 
 Task<Status> create_cluster(rpc::Transport& transport, std::vector<Address> coordinators,
                             ClusterConfiguration configuration, VersionLimits limits) {
-  RegisterSurvey survey = co_await survey_register(transport, coordinators, SurveyExtent::all);
-  const std::optional<RegisterValue>& existing = survey.newest_state.value;
+  RegisterInventory inventory =
+      co_await collect_register_inventory(transport, coordinators, InventoryExtent::all);
+  const std::optional<RegisterValue>& existing = inventory.newest_state.value;
   if (existing.has_value() && !existing->state.generations.empty()) {
     co_return make_existing_cluster_error(existing->state.instance_id);
   }
-  for (const ReadRegisterReply& reply : survey.replies) {
+  for (const ReadRegisterReply& reply : inventory.replies) {
     const bool is_creation_repeated = existing && existing->state.instance_id == reply.instance_id;
     if (reply.instance_id == 0 || is_creation_repeated) continue;
     co_return make_existing_cluster_error(reply.instance_id);
   }
-  Result<VoterSet> nodes = identify_nodes(survey);
+  Result<VoterSet> nodes = identify_nodes(inventory);
   CIRRUS_CO_RETURN_IF_ERROR(nodes);
-  for (const ReadRegisterReply& reply : survey.replies) {
+  for (const ReadRegisterReply& reply : inventory.replies) {
     if (!reply.is_damaged) continue;
     co_return make_error(ErrorCode::data_corrupt,
                          "coordinator {} has a damaged state file and may belong to a cluster",
@@ -72,7 +73,7 @@ Task<Status> create_cluster(rpc::Transport& transport, std::vector<Address> coor
   state.history.lineage.begin_incarnation(draw_identifier(random), IncarnationCause::creation);
   Status status;
   for (int attempt = 0; attempt < kMaxCreationAttemptCount; ++attempt) {
-    status = co_await write_first_value(transport, state, survey.newest_state);
+    status = co_await write_first_value(transport, state, inventory.newest_state);
     if (!status.has_error(ErrorCode::ballot_superseded)) break;
   }
   co_return status;

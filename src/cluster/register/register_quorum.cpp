@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kRoundTimeout = 2s;
 
-// How long a survey waits for a majority after the first value, and a write after a refusal.
+// How long an inventory waits for a majority after the first value, and a write after a refusal.
 constexpr Duration kStragglerTimeout = 200ms;
 
 struct Vote {
@@ -143,39 +143,40 @@ Task<Status> run_vote(rpc::Transport& transport, VoteRequest request, RegisterSt
   co_return co_await confirm_votes(transport, request.voter_sets, *std::move(votes));
 }
 
-Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Address> addresses,
-                                     SurveyExtent extent) {
+Task<RegisterInventory> collect_register_inventory(rpc::Transport& transport,
+                                                   std::vector<Address> addresses,
+                                                   InventoryExtent extent) {
   CallSet<Address, ReadRegisterReply> calls(transport.get_runtime(), kRoundTimeout);
   for (const Address& address : addresses) {
     calls.add(address, transport.call({address, kCoordinatorService}, ReadRegisterRequest{}));
   }
-  RegisterSurvey survey;
+  RegisterInventory inventory;
   size_t value_count = 0;
   while (auto completion = co_await calls.read_next()) {
     auto& [address, reply] = *completion;
     if (!reply.is_ok()) {
-      survey.errors.push_back(make_error(reply.get_error().code, "coordinator {}: {}",
-                                         address.to_string(), reply.get_error().message));
+      inventory.errors.push_back(make_error(reply.get_error().code, "coordinator {}: {}",
+                                            address.to_string(), reply.get_error().message));
       continue;
     }
     const bool has_value = reply->state.value.has_value();
-    survey.newest_state.merge(reply->state);
-    survey.replies.push_back(*std::move(reply));
-    if (has_value && extent == SurveyExtent::majority) {
+    inventory.newest_state.merge(reply->state);
+    inventory.replies.push_back(*std::move(reply));
+    if (has_value && extent == InventoryExtent::majority) {
       if (++value_count >= get_majority_size(addresses.size())) break;
       calls.shorten_timeout(kStragglerTimeout);
     }
   }
-  co_return survey;
+  co_return inventory;
 }
 
-Result<VoterSet> identify_nodes(const RegisterSurvey& survey) {
-  if (!survey.errors.empty()) return survey.errors.front();
-  if (survey.replies.empty()) {
+Result<VoterSet> identify_nodes(const RegisterInventory& inventory) {
+  if (!inventory.errors.empty()) return inventory.errors.front();
+  if (inventory.replies.empty()) {
     return make_error(ErrorCode::invalid_argument, "the list of coordinators is empty");
   }
   VoterSet nodes;
-  for (const ReadRegisterReply& reply : survey.replies) {
+  for (const ReadRegisterReply& reply : inventory.replies) {
     if (contains_node(nodes, reply.node.id)) {
       return make_error(ErrorCode::invalid_argument, "node {} is listed under two addresses",
                         reply.node.address.to_string());

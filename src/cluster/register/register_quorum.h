@@ -42,23 +42,24 @@ class QuorumCounter {
 // voter sets; otherwise with timed_out.
 Task<Status> run_vote(rpc::Transport& transport, VoteRequest request, RegisterState& known_state);
 
-struct RegisterSurvey {
+struct RegisterInventory {
   std::vector<ReadRegisterReply> replies;
   RegisterState newest_state;
   std::vector<Error> errors;  // One for each address without a reply.
 };
 
-enum class SurveyExtent : uint8_t {
+enum class InventoryExtent : uint8_t {
   majority,  // Ends once a majority of the addresses has returned values.
   all,
 };
 
 // Reads the state at each address, without a vote.
-Task<RegisterSurvey> survey_register(rpc::Transport& transport, std::vector<Address> addresses,
-                                     SurveyExtent extent);
+Task<RegisterInventory> collect_register_inventory(rpc::Transport& transport,
+                                                   std::vector<Address> addresses,
+                                                   InventoryExtent extent);
 
-// Requires every surveyed node to have answered.
-Result<VoterSet> identify_nodes(const RegisterSurvey& survey);
+// Requires every inventoried node to have answered.
+Result<VoterSet> identify_nodes(const RegisterInventory& inventory);
 
 Ballot choose_ballot(rpc::Transport& transport, uint64_t number);
 

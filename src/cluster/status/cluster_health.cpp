@@ -66,7 +66,7 @@ class HealthAssessment {
     check_disks();
     check_clocks();
     check_maintenance();
-    check_unused_data();
+    check_orphaned_data();
     count_recruits();
     if (status_.controller && status_.is_available) status_.fault_tolerance = tolerance_;
   }
@@ -392,7 +392,7 @@ class HealthAssessment {
     return status_.is_available && copy.team == kNoTeam && !copy.may_hold_lost_commits;
   }
 
-  void check_unused_data() {
+  void check_orphaned_data() {
     for (const ObservedNode& node : status_.nodes) {
       if (!node.is_alive) continue;
       const NodeReport& report = node.report;
@@ -472,27 +472,28 @@ class HealthAssessment {
 
 }  // namespace
 
-std::vector<NodeDuty> list_duties(const ClusterView& view) {
-  std::vector<NodeDuty> duties;
-  const auto add_duties = [&](RoleKind kind, const std::vector<RoleInstance>& instances,
-                              bool is_current = true) {
+std::vector<RoleAssignment> list_role_assignments(const ClusterView& view) {
+  std::vector<RoleAssignment> assignments;
+  const auto add_role_assignments = [&](RoleKind kind, const std::vector<RoleInstance>& instances,
+                                        bool is_current = true) {
     for (const RoleInstance& instance : instances)
-      duties.push_back({instance.node, kind, is_current});
+      assignments.push_back({instance.node, kind, is_current});
   };
   for (const NodeInfo& node : view.state.coordinators)
-    duties.push_back({node, RoleKind::coordinator});
+    assignments.push_back({node, RoleKind::coordinator});
   for (const Generation& generation : view.state.generations) {
     for (const LogGroup& group : generation.log_groups) {
-      add_duties(RoleKind::log, group.replicas, generation.id == view.get_generation().id);
+      add_role_assignments(RoleKind::log, group.replicas,
+                           generation.id == view.get_generation().id);
     }
   }
-  add_duties(RoleKind::sequencer, {view.transaction_roles.sequencer});
-  add_duties(RoleKind::commit_proxy, view.transaction_roles.commit_proxies);
-  add_duties(RoleKind::resolver, view.transaction_roles.resolvers);
-  add_duties(RoleKind::read_version_proxy, view.read_version_proxies);
-  if (view.distributor) add_duties(RoleKind::distributor, {*view.distributor});
-  if (view.rate_limiter) add_duties(RoleKind::rate_limiter, {*view.rate_limiter});
-  return duties;
+  add_role_assignments(RoleKind::sequencer, {view.transaction_roles.sequencer});
+  add_role_assignments(RoleKind::commit_proxy, view.transaction_roles.commit_proxies);
+  add_role_assignments(RoleKind::resolver, view.transaction_roles.resolvers);
+  add_role_assignments(RoleKind::read_version_proxy, view.read_version_proxies);
+  if (view.distributor) add_role_assignments(RoleKind::distributor, {*view.distributor});
+  if (view.rate_limiter) add_role_assignments(RoleKind::rate_limiter, {*view.rate_limiter});
+  return assignments;
 }
 
 void assess_health(ClusterStatus& status, const Status& probe_status) {

@@ -7,13 +7,13 @@
 namespace cirrus {
 
 // Something that a view asks of a node.
-struct NodeDuty {
+struct RoleAssignment {
   NodeInfo node;
   RoleKind kind = RoleKind::log;
   bool is_current = true;  // False for the log of an earlier generation.
 };
 
-std::vector<NodeDuty> list_duties(const ClusterView& view);
+std::vector<RoleAssignment> list_role_assignments(const ClusterView& view);
 
 // Sets `is_available` and `is_fully_replicated`, and appends to `problems`. `probe_status` is the
 // outcome of a request for a read version.

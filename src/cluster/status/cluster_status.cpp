@@ -38,7 +38,8 @@ void add_referenced_nodes(const ClusterStatus& status, NodeMap& nodes) {
     nodes.try_emplace(info.id, ObservedNode{{.report = {.node = info}}});
   };
   if (status.view) {
-    for (const NodeDuty& duty : list_duties(*status.view)) add_node(duty.node);
+    for (const RoleAssignment& assignment : list_role_assignments(*status.view))
+      add_node(assignment.node);
   }
   if (!status.controller) return;
   for (const TeamStatus& team : status.controller->teams) {
@@ -246,9 +247,11 @@ bool is_role_active(const ClusterStatus& status, const NodeReport& report, const
   using enum RoleKind;
   if (role.kind == controller || role.kind == backup || role.kind == tenant_copy) return true;
   if (!status.view) return !role.failure;
-  return std::ranges::any_of(list_duties(*status.view), [&](const NodeDuty& duty) {
-    return duty.is_current && duty.kind == role.kind && duty.node.id == report.node.id;
-  });
+  return std::ranges::any_of(list_role_assignments(*status.view),
+                             [&](const RoleAssignment& assignment) {
+                               return assignment.is_current && assignment.kind == role.kind &&
+                                      assignment.node.id == report.node.id;
+                             });
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ inline DrainTarget get_target(const Maintenance& maintenance) {
 
 bool contains_node(const std::vector<DrainTarget>& targets, const NodeInfo& node);
 
-// Returns the nodes of `targets` that `status` lists, or that are known to hold unused data.
+// Returns the nodes of `targets` that `status` lists, or that are known to hold orphaned data.
 std::vector<NodeInfo> select_nodes(const ClusterStatus& status,
                                    const std::vector<DrainTarget>& targets);
 
@@ -36,8 +36,8 @@ std::vector<NodeInfo> select_nodes_to_undrain(const ClusterStatus& status,
 // Whether the node's report shows the current contents of its disk.
 bool can_inspect_disk(const ClusterStatus& status, NodeId node);
 
-// Returns the duties and the data that keep the drain of `node` from finishing. An empty result
-// describes one moment; only the disk of a retired node stays safe to wipe.
+// Returns the role assignments and the data that keep the drain of `node` from finishing. An empty
+// result describes one moment; only the disk of a retired node stays safe to wipe.
 std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId node);
 
 // Fails with operation_failed if a zone or host in `targets` may have nodes that the cluster does

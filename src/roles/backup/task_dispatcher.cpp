@@ -13,10 +13,11 @@ constexpr Duration kAvoidanceDuration = 30s;
 
 std::vector<Address> select_workers(const std::vector<NodeStatus>& nodes, const ClusterView& view) {
   std::set<NodeId> busy_nodes;
-  for (const NodeDuty& duty : list_duties(view)) {
-    const bool is_light = duty.kind == RoleKind::coordinator ||
-                          duty.kind == RoleKind::distributor || duty.kind == RoleKind::rate_limiter;
-    if (duty.is_current && !is_light) busy_nodes.insert(duty.node.id);
+  for (const RoleAssignment& assignment : list_role_assignments(view)) {
+    const bool is_light = assignment.kind == RoleKind::coordinator ||
+                          assignment.kind == RoleKind::distributor ||
+                          assignment.kind == RoleKind::rate_limiter;
+    if (assignment.is_current && !is_light) busy_nodes.insert(assignment.node.id);
   }
   std::vector<Address> workers;
   for (const NodeStatus& status : nodes) {

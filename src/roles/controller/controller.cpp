@@ -16,7 +16,7 @@
 #include "roles/controller/placement/coordinator_plan.h"
 #include "roles/controller/recovery/recovery_duration.h"
 #include "roles/controller/stop_advisor.h"
-#include "roles/controller/suspension_review.h"
+#include "roles/controller/suspension_reconciler.h"
 #include "rpc/service.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"

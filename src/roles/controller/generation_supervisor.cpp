@@ -9,10 +9,10 @@
 #include "protocol/sequencer_messages.h"
 #include "roles/controller/failure_detection/link_check.h"
 #include "roles/controller/placement/coordinator_plan.h"
-#include "roles/controller/placement/drain_review.h"
-#include "roles/controller/placement/reachability_review.h"
+#include "roles/controller/placement/drain_reconciler.h"
+#include "roles/controller/placement/reachability_reconciler.h"
 #include "roles/controller/state_changes.h"
-#include "roles/controller/suspension_review.h"
+#include "roles/controller/suspension_reconciler.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
 
@@ -56,7 +56,7 @@ GenerationSupervisor::GenerationSupervisor(const ControllerContext& context,
     : context_(context),
       publisher_(publisher),
       stalls_(stalls),
-      review_(context.registry, context.options, context.node.id, context.runtime.get_random()),
+      reconciler_(context.registry, context.options, context.node.id, context.runtime.get_random()),
       detector_(context.registry, publish_first_view(std::move(recovered.transaction_roles)),
                 std::move(recovered.boot_ids), commit_stall_timeout) {}
 
@@ -66,8 +66,8 @@ const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles rol
   view_.transaction_roles = std::move(roles);
   view_.is_log_space_low = is_log_space_low();
   context_.registry.set_log_groups(view_.get_generation().log_groups);
-  review_.record_failed_nodes(context_.views.get().get());
-  review_.update_replaceable_roles(view_);
+  reconciler_.record_failed_nodes(context_.views.get().get());
+  reconciler_.update_replaceable_roles(view_);
   publish_view();
   return *publisher_.get_view();
 }
@@ -90,7 +90,7 @@ void GenerationSupervisor::publish_view() {
 Task<Fault> GenerationSupervisor::run() {
   co_await race(watch_roles(), probe_commits(), wait_for_broken_link(), wait_for_better_placement(),
                 maintain_view(), maintain_register(),
-                move_unreachable_roles(context_, review_, view_, [this] { publish_view(); }));
+                move_unreachable_roles(context_, reconciler_, view_, [this] { publish_view(); }));
   co_return *std::move(fault_);
 }
 
@@ -100,7 +100,8 @@ Task<> GenerationSupervisor::watch_roles() {
       fault_ = std::move(fault);
       co_return;
     }
-    if (review_.has_lost_replaceable_role(view_) && review_.update_replaceable_roles(view_)) {
+    if (reconciler_.has_lost_replaceable_role(view_) &&
+        reconciler_.update_replaceable_roles(view_)) {
       CIRRUS_PROBE("a role is replaced without a recovery");
       context_.runtime.log(Severity::info, "role_replaced", "generation {} continues",
                            view_.get_generation().id);
@@ -180,7 +181,7 @@ std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& 
 Task<> GenerationSupervisor::wait_for_better_placement() {
   for (;;) {
     co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
-    std::optional<Fault> fault = review_.find_recovery_reason(view_);
+    std::optional<Fault> fault = reconciler_.find_recovery_reason(view_);
     if (!fault) continue;
     const bool is_possible = co_await check_recovery_is_possible();
     if (!is_possible) continue;
@@ -191,7 +192,7 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
 
 // A generation that works is not given up for one that cannot be recruited or published.
 Task<bool> GenerationSupervisor::check_recovery_is_possible() {
-  const Result<GenerationRoles> roles = review_.propose_roles(view_);
+  const Result<GenerationRoles> roles = reconciler_.propose_roles(view_);
   if (!roles.is_ok()) co_return false;
   const LinkCheck check = co_await check_links(context_.transport, list_needed_links(*roles),
                                                context_.options.link_check_timeout);
@@ -212,7 +213,7 @@ Task<> GenerationSupervisor::maintain_view() {
     }
     const bool has_timeout_changed =
         abs(stalls_.get_timeout() - view_.failure_timeout) > view_.failure_timeout / 4;
-    if (review_.update_replaceable_roles(view_) || has_space_changed || has_timeout_changed) {
+    if (reconciler_.update_replaceable_roles(view_) || has_space_changed || has_timeout_changed) {
       publish_view();
     }
     trim_logs();
@@ -253,12 +254,12 @@ Task<Status> GenerationSupervisor::update_register() {
   record_unseen_members(context_.metadata.get_metadata(), context_.metadata.get_position(),
                         context_.registry, state);
   update_plan_state(context_.metadata.get_metadata(), context_.metadata.get_position(), state);
-  review_team_suspension(context_.metadata.get_metadata(), context_.metadata.get_position(),
-                         context_.registry, context_.runtime.get_random(), state);
+  reconcile_team_suspension(context_.metadata.get_metadata(), context_.metadata.get_position(),
+                            context_.registry, context_.runtime.get_random(), state);
   suspend_teams(std::exchange(teams_to_suspend_, {}), detector_.get_committed_version(),
                 context_.runtime.get_random(), state);
   record_absent_teams(context_.metadata.get_metadata(), context_.registry, state);
-  record_unused_data(context_.registry, state);
+  record_orphaned_data(context_.registry, state);
   if (has_unfinished_drain(state.configuration)) {
     const ClusterStatus cluster = store.assess_cluster();
     extend_drains(cluster, state.configuration);
@@ -291,8 +292,8 @@ void GenerationSupervisor::update_coordinators(ClusterState& state) {
   }
 }
 
-// Whether the view and the metadata show every duty and team of the view's drained nodes. The
-// sequencer lets no node join a team once it knows that the node is drained.
+// Whether the view and the metadata show every role assignment and team of the view's drained
+// nodes. The sequencer lets no node join a team once it knows that the node is drained.
 bool GenerationSupervisor::are_memberships_final() const {
   const StateStore& store = context_.store;
   return fenced_view_id_ == publisher_.get_view()->id &&

@@ -4,7 +4,7 @@
 
 #include "roles/controller/failure_detection/fault_detector.h"
 #include "roles/controller/failure_detection/stall_monitor.h"
-#include "roles/controller/placement/placement_review.h"
+#include "roles/controller/placement/placement_reconciler.h"
 #include "roles/controller/recovery/recovery.h"
 #include "roles/controller/trim_plan.h"
 #include "roles/controller/view_publisher.h"
@@ -56,7 +56,7 @@ class GenerationSupervisor {
   ViewPublisher& publisher_;
   StallMonitor& stalls_;
   Condition view_published_;
-  PlacementReview review_;
+  PlacementReconciler reconciler_;
   ClusterView view_;
   FaultDetector detector_;
   std::optional<Fault> fault_;

@@ -115,9 +115,9 @@ class CoordinatorRole final : public Coordinator {
                                                       request.new_coordinators);
     audit.log_outcome(status);
     if (!status.is_ok()) co_return responder.fail(status.get_error());
-    const RegisterSurvey survey =
-        co_await survey_register(context_.transport, request.new_coordinators, SurveyExtent::all);
-    const ClusterState state = survey.newest_state.value.value_or(RegisterValue{}).state;
+    const RegisterInventory inventory = co_await collect_register_inventory(
+        context_.transport, request.new_coordinators, InventoryExtent::all);
+    const ClusterState state = inventory.newest_state.value.value_or(RegisterValue{}).state;
     responder.reply({state.instance_id, state.history.lineage.get_id(), /*is_pending=*/true});
   }
 

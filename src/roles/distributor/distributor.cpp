@@ -54,12 +54,12 @@ class Distributor final : public Role {
         options_(options),
         service_id_(service),
         editor_(context),
-        census_(options_),
+        health_table_(options_),
         shard_planner_(options_, loads_),
-        mover_(context, editor_, census_),
-        salvager_(context, editor_, census_, options.salvage_timeout),
+        mover_(context, editor_, health_table_),
+        salvager_(context, editor_, health_table_, options.salvage_timeout),
         tenant_manager_(context, editor_, options.measurement_interval),
-        size_monitor_(context, editor_, census_, options.measurement_interval),
+        size_monitor_(context, editor_, health_table_, options.measurement_interval),
         backup_service_(context, editor_),
         feed_trimmer_(context, editor_),
         service_(context.transport, service),
@@ -97,9 +97,9 @@ class Distributor final : public Role {
           co_await context_.transport.call(controller, ListNodesRequest{})
               .get_result(kListNodesTimeout);
       if (reply.is_ok()) {
-        census_.update(reply->nodes, context_.views.get()->state.configuration,
-                       context_.runtime.get_time());
-        census_.set_awaited_availability_zones(reply->awaited_availability_zones);
+        health_table_.update(reply->nodes, context_.views.get()->state.configuration,
+                             context_.runtime.get_time());
+        health_table_.set_awaited_availability_zones(reply->awaited_availability_zones);
         const bool is_salvage_pending = get_metadata().is_salvage_pending(get_history());
         Task<> step = is_salvage_pending ? salvager_.run_step(reply->nodes) : commit_plans();
         co_await std::move(step);
@@ -113,21 +113,23 @@ class Distributor final : public Role {
 
   Task<> commit_plans() {
     co_await commit_plan([this](const Metadata& metadata) {
-      // The sequencer refuses a drained node, and a retry with this census could choose it again.
-      if (census_.get_configuration().drained_nodes !=
+      // The sequencer refuses a drained node, and a retry with this node health table could choose
+      // it again.
+      if (health_table_.get_configuration().drained_nodes !=
           context_.views.get()->state.configuration.drained_nodes) {
         return Changes();
       }
       Random& random = context_.runtime.get_random();
       const NextIds next_ids{choose_next_team_id(metadata, get_history(), random),
                              choose_next_tenant_number(metadata, context_.views.get()->state)};
-      return plan_team_changes(metadata, census_, next_ids, random);
+      return plan_team_changes(metadata, health_table_, next_ids, random);
     });
     co_await commit_plan([this](const Metadata& metadata) {
-      return plan_retention_changes(metadata, census_, context_.views.get()->is_log_space_low);
+      return plan_retention_changes(metadata, health_table_,
+                                    context_.views.get()->is_log_space_low);
     });
     co_await commit_plan([this](const Metadata& metadata) {
-      return shard_planner_.plan(metadata, census_, mover_.list_held_ranges(metadata));
+      return shard_planner_.plan(metadata, health_table_, mover_.list_held_ranges(metadata));
     });
     if (shard_planner_.take_busy_split()) measurement_request_.set_pending();
     mover_.supervise_moves();
@@ -191,7 +193,7 @@ class Distributor final : public Role {
   DistributorOptions options_;
   rpc::ServiceId service_id_;
   MetadataEditor editor_;
-  NodeCensus census_;
+  NodeHealthTable health_table_;
   ShardLoadTable loads_;
   RoundRequest measurement_request_;
   RoundRequest planning_request_;

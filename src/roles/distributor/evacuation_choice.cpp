@@ -62,16 +62,17 @@ std::set<TeamId> select_donor_teams(std::vector<DegradedTeam> teams, size_t repl
 // Unlike a loss or a drain, suspicion may be the effect of load, to which each evacuation adds. So
 // suspects are evacuated last and one zone at a time, and a repair cannot cascade.
 std::set<TeamId> select_current_evacuations(const std::set<TeamId>& incomplete_teams,
-                                            const Metadata& metadata, const NodeCensus& census,
+                                            const Metadata& metadata,
+                                            const NodeHealthTable& health_table,
                                             const ShardLayout& layout) {
-  const size_t replica_count = census.get_configuration().replica_count;
+  const size_t replica_count = health_table.get_configuration().replica_count;
   std::vector<DegradedTeam> degraded_teams;
   std::map<std::string_view, std::set<TeamId>> teams_by_suspect_zone;
   for (const TeamId id : incomplete_teams) {
     std::set<std::string_view> zones;
     for (const TeamMember& member : metadata.find_team(id)->members) {
-      const MemberState state = census.get_member_state(id, member);
-      if (state == MemberState::lost || census.get_configuration().is_drained(member.node.id))
+      const MemberState state = health_table.get_member_state(id, member);
+      if (state == MemberState::lost || health_table.get_configuration().is_drained(member.node.id))
         continue;
       zones.insert(member.node.zone);
       if (state == MemberState::leaving) teams_by_suspect_zone[member.node.zone].insert(id);

@@ -26,12 +26,13 @@ uint64_t subtract_or_zero(uint64_t minuend, uint64_t subtrahend) {
 GrowthPlanner::TeamSpace GrowthPlanner::assess_space(const Team& team) const {
   TeamSpace space;
   for (const TeamMember& member : team.members) {
-    const NodeReport* report = census_.find_live_node(member.node.id);
+    const NodeReport* report = health_table_.find_live_node(member.node.id);
     if (report == nullptr) continue;
-    space.can_end_restrictions &= census_.can_end_restrictions(*report);
-    if (const int64_t bytes = census_.get_surplus_bytes(*report); bytes < space.surplus_bytes) {
+    space.can_end_restrictions &= health_table_.can_end_restrictions(*report);
+    if (const int64_t bytes = health_table_.get_surplus_bytes(*report);
+        bytes < space.surplus_bytes) {
       space.surplus_bytes = bytes;
-      space.allowance_bytes = NodeCensus::get_margin_bytes(*report) / kAllowancesPerMargin;
+      space.allowance_bytes = NodeHealthTable::get_margin_bytes(*report) / kAllowancesPerMargin;
     }
   }
   space.can_end_restrictions &= space.surplus_bytes != INT64_MAX;

@@ -6,7 +6,7 @@
 #include "base/hash_map.h"
 #include "protocol/tenant_messages.h"
 #include "roles/distributor/metadata_editor.h"
-#include "roles/distributor/node_census.h"
+#include "roles/distributor/node_health_table.h"
 #include "roles/distributor/storage_queries.h"
 
 namespace cirrus::distributor {
@@ -16,7 +16,7 @@ namespace cirrus::distributor {
 // once its writes may have reached either limit, so one that is far from both costs nothing.
 class GrowthPlanner {
  public:
-  explicit GrowthPlanner(const NodeCensus& census) : census_(census) {}
+  explicit GrowthPlanner(const NodeHealthTable& health_table) : health_table_(health_table) {}
 
   void record_writes(const TenantWritesMessage& message, const Metadata& metadata);
 
@@ -63,7 +63,7 @@ class GrowthPlanner {
                              size_t max_count, Bytes& next_name);
   void update_restrictions(Team& team, const std::map<TenantId, uint64_t>& stored_bytes);
 
-  const NodeCensus& census_;
+  const NodeHealthTable& health_table_;
   HashMap<TenantId, Account> accounts_;
   std::map<TeamId, HashMap<TenantId, Baseline>> baselines_;
   std::set<TenantId> due_tenants_;

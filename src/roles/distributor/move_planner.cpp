@@ -49,20 +49,21 @@ struct TeamLoad {
 
 class MovePlanner {
  public:
-  MovePlanner(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
-              const std::set<KeyRange>& held_ranges, const DistributorOptions& options,
-              MoveBudget& budget)
+  MovePlanner(const Metadata& metadata, const NodeHealthTable& health_table,
+              const ShardLayout& layout, const std::set<KeyRange>& held_ranges,
+              const DistributorOptions& options, MoveBudget& budget)
       : metadata_(metadata),
-        census_(census),
+        health_table_(health_table),
         layout_(layout),
         options_(options),
         budget_(budget),
         transfer_destinations_(find_transfer_destinations(metadata)) {
-    const std::set<TeamId> incomplete_teams = find_teams_to_evacuate(metadata, census);
+    const std::set<TeamId> incomplete_teams = find_teams_to_evacuate(metadata, health_table);
     for (const auto& [id, team] : metadata.get_teams()) {
-      teams_[id] = assess_team(team, census, incomplete_teams.contains(id));
+      teams_[id] = assess_team(team, health_table, incomplete_teams.contains(id));
     }
-    for (const TeamId id : select_current_evacuations(incomplete_teams, metadata, census, layout)) {
+    for (const TeamId id :
+         select_current_evacuations(incomplete_teams, metadata, health_table, layout)) {
       teams_.at(id).is_evacuating = true;
     }
     for (const PlacedShard& shard : layout.shards) {
@@ -74,14 +75,15 @@ class MovePlanner {
       }
       teams_.at(shard.placement.owner).load += shard.load;
     }
-    for (const TeamId id : find_waiting_teams(metadata, census)) teams_.at(id).can_receive = false;
-    if (const TeamId id = find_team_to_dissolve(metadata, census); id != kNoTeam) {
+    for (const TeamId id : find_waiting_teams(metadata, health_table))
+      teams_.at(id).can_receive = false;
+    if (const TeamId id = find_team_to_dissolve(metadata, health_table); id != kNoTeam) {
       dissolve_team(teams_.at(id));
     }
     std::map<TeamId, double> traffic_by_team;
     for (const auto& [id, team] : teams_) traffic_by_team[id] = team.load.traffic;
     budget.record_traffic(traffic_by_team, get_fair_traffic(), 2 * layout.shard_limit.weight,
-                          census.get_update_time());
+                          health_table.get_update_time());
   }
 
   Changes plan() {
@@ -106,22 +108,23 @@ class MovePlanner {
   }
 
  private:
-  static TeamLoad assess_team(const Team& team, const NodeCensus& census, bool is_incomplete) {
+  static TeamLoad assess_team(const Team& team, const NodeHealthTable& health_table,
+                              bool is_incomplete) {
     using enum MemberState;
     TeamLoad result{.id = team.id, .is_full = team.is_full, .is_short_of_space = team.is_full};
-    result.live_count = census.count_members(team, {serving, copying, leaving});
-    result.is_rebuilding = census.count_members(team, {copying}) > 0;
-    result.copies = census.count_copies(team);
-    result.can_receive =
-        !is_incomplete && can_receive_shards(team, census) && census.are_all_survivors_alive(team);
+    result.live_count = health_table.count_members(team, {serving, copying, leaving});
+    result.is_rebuilding = health_table.count_members(team, {copying}) > 0;
+    result.copies = health_table.count_copies(team);
+    result.can_receive = !is_incomplete && can_receive_shards(team, health_table) &&
+                         health_table.are_all_survivors_alive(team);
     for (const TeamMember& member : team.members) {
-      if (const NodeReport* report = census.find_live_node(member.node.id)) {
-        result.has_suspect |= !census.is_healthy(member.node.id);
+      if (const NodeReport* report = health_table.find_live_node(member.node.id)) {
+        result.has_suspect |= !health_table.is_healthy(member.node.id);
         const int64_t bytes =
-            census.get_usable_bytes(*report) - NodeCensus::get_reserved_bytes(*report);
+            health_table.get_usable_bytes(*report) - NodeHealthTable::get_reserved_bytes(*report);
         result.usable_bytes = std::min(result.usable_bytes, static_cast<double>(bytes));
-        const int64_t surplus_bytes = census.get_surplus_bytes(*report);
-        const int64_t spare_bytes = surplus_bytes - census.get_release_bytes(*report);
+        const int64_t surplus_bytes = health_table.get_surplus_bytes(*report);
+        const int64_t spare_bytes = surplus_bytes - health_table.get_release_bytes(*report);
         result.is_short_of_space |= (team.restrictions.empty() ? surplus_bytes : spare_bytes) < 0;
         result.spare_bytes = std::min(result.spare_bytes, static_cast<double>(spare_bytes));
       }
@@ -159,14 +162,15 @@ class MovePlanner {
   // The destination first takes over all reads, so that the source needs no live member.
   Changes plan_transfer_from(const TeamLoad& source) const {
     const Team* destination = metadata_.find_team(find_only_partner(source.id));
-    if (destination == nullptr || !can_receive_shards(*destination, census_) ||
-        !census_.are_all_survivors_alive(*destination) ||
-        census_.count_sources(*destination) == 0 ||
+    if (destination == nullptr || !can_receive_shards(*destination, health_table_) ||
+        !health_table_.are_all_survivors_alive(*destination) ||
+        health_table_.count_sources(*destination) == 0 ||
         teams_.at(destination->id).copies.surviving_count >=
-            census_.get_configuration().replica_count) {
+            health_table_.get_configuration().replica_count) {
       return {};
     }
-    Changes transfer = plan_member_transfer(*metadata_.find_team(source.id), *destination, census_);
+    Changes transfer =
+        plan_member_transfer(*metadata_.find_team(source.id), *destination, health_table_);
     if (transfer.empty()) return {};
     Changes swaps;
     for (const PlacedShard& shard : layout_.shards) {
@@ -175,7 +179,7 @@ class MovePlanner {
     }
     if (swaps.empty()) return transfer;
     renew_skipped_members(
-        *destination, [&](const TeamMember& member) { return !census_.is_surviving(member); },
+        *destination, [&](const TeamMember& member) { return !health_table_.is_surviving(member); },
         swaps);
     return swaps;
   }
@@ -374,7 +378,7 @@ class MovePlanner {
   }
 
   const Metadata& metadata_;
-  const NodeCensus& census_;
+  const NodeHealthTable& health_table_;
   const ShardLayout& layout_;
   const DistributorOptions& options_;
   MoveBudget& budget_;
@@ -385,10 +389,10 @@ class MovePlanner {
 
 }  // namespace
 
-Changes plan_moves(const Metadata& metadata, const NodeCensus& census, const ShardLayout& layout,
-                   const std::set<KeyRange>& held_ranges, const DistributorOptions& options,
-                   MoveBudget& budget) {
-  return MovePlanner(metadata, census, layout, held_ranges, options, budget).plan();
+Changes plan_moves(const Metadata& metadata, const NodeHealthTable& health_table,
+                   const ShardLayout& layout, const std::set<KeyRange>& held_ranges,
+                   const DistributorOptions& options, MoveBudget& budget) {
+  return MovePlanner(metadata, health_table, layout, held_ranges, options, budget).plan();
 }
 
 }  // namespace cirrus::distributor

@@ -16,13 +16,13 @@ constexpr uint32_t kMaxAnnouncedTenantCount = 4096;
 // that `other` has transferred. The result does not depend on a further transfer, which may be
 // impossible.
 bool can_replace_copies(const Shard& shard, Team team, const Team& other,
-                        const NodeCensus& census) {
+                        const NodeHealthTable& health_table) {
   std::erase_if(team.members, [&](const TeamMember& member) {
-    return !census.is_surviving(member) && !census.has_copy(team.id, member);
+    return !health_table.is_surviving(member) && !health_table.has_copy(team.id, member);
   });
-  const CopyCounts copies = census.count_copies(team);
-  const CopyCounts other_copies = census.count_copies(other);
-  const size_t replica_count = census.get_configuration().replica_count;
+  const CopyCounts copies = health_table.count_copies(team);
+  const CopyCounts other_copies = health_table.count_copies(other);
+  const size_t replica_count = health_table.get_configuration().replica_count;
   const size_t ready_count = std::ranges::count_if(other.members, &TeamMember::is_ready);
   const size_t transferred_count = replica_count - std::min(ready_count, replica_count);
   const size_t required_count = other_copies.awaited_count + transferred_count;
@@ -33,32 +33,34 @@ bool can_replace_copies(const Shard& shard, Team team, const Team& other,
   if (team.id == shard.owner || copies.surviving_count > other_copies.surviving_count) return true;
   // On a tie, the destination must not undo the swap that precedes its transfer.
   team.members.insert(team.members.end(), other.members.begin(), other.members.end());
-  return copies.surviving_count == census.count_copies(team).surviving_count;
+  return copies.surviving_count == health_table.count_copies(team).surviving_count;
 }
 
 // Returns the team that should own `shard` next.
-TeamId choose_next_owner(const Shard& shard, const Metadata& metadata, const NodeCensus& census) {
+TeamId choose_next_owner(const Shard& shard, const Metadata& metadata,
+                         const NodeHealthTable& health_table) {
   if (!shard.is_swapped) return shard.destination;
   const Team& owner = *metadata.find_team(shard.owner);
   const Team& destination = *metadata.find_team(shard.destination);
   const auto get_rank = [&](const Team& team, const Team& other) {
-    return std::pair(census.count_sources(team) > 0,
-                     can_replace_copies(shard, team, other, census));
+    return std::pair(health_table.count_sources(team) > 0,
+                     can_replace_copies(shard, team, other, health_table));
   };
   return get_rank(destination, owner) > get_rank(owner, destination) ? destination.id : owner.id;
 }
 
 }  // namespace
 
-ShardMover::ShardMover(RoleContext context, MetadataEditor& editor, const NodeCensus& census)
+ShardMover::ShardMover(RoleContext context, MetadataEditor& editor,
+                       const NodeHealthTable& health_table)
     : context_(context),
       editor_(editor),
-      census_(census),
+      health_table_(health_table),
       tasks_(context.runtime.get_scheduler()) {}
 
 void ShardMover::supervise_moves() {
   const Metadata& metadata = context_.metadata.get_metadata();
-  incomplete_teams_ = find_teams_to_evacuate(metadata, census_);
+  incomplete_teams_ = find_teams_to_evacuate(metadata, health_table_);
   transfer_destinations_ = find_transfer_destinations(metadata);
   for (const auto entry : metadata.get_shards()) {
     if (entry.value.destination == kNoTeam) continue;
@@ -110,7 +112,8 @@ Task<> ShardMover::collect_confirmations(const KeyRange& range, Confirmation& co
   std::vector<std::pair<TeamMember, rpc::Call<rpc::Empty>>> calls;
   if (const Team* team = context_.metadata.get_metadata().find_team(confirmation.team)) {
     for (const TeamMember& member : team->members) {
-      if (census_.find_live_node(member.node.id) == nullptr || !census_.is_surviving(member))
+      if (health_table_.find_live_node(member.node.id) == nullptr ||
+          !health_table_.is_surviving(member))
         continue;
       calls.emplace_back(member,
                          context_.transport.call(member.node.get_storage_endpoint(), request));
@@ -131,12 +134,12 @@ Task<> ShardMover::collect_confirmations(const KeyRange& range, Confirmation& co
 // `incomplete_teams_` may precede the loss of a member of `destination`.
 bool ShardMover::keeps_enough_copies(const Metadata& metadata, const Team& source,
                                      const Team& destination) const {
-  const CopyCounts source_copies = census_.count_copies(source);
-  const CopyCounts destination_copies = census_.count_copies(destination);
+  const CopyCounts source_copies = health_table_.count_copies(source);
+  const CopyCounts destination_copies = health_table_.count_copies(destination);
   if (source_copies.permits_move_to(destination_copies, false)) return true;
-  const std::set<TeamId> teams = find_teams_to_evacuate(metadata, census_);
+  const std::set<TeamId> teams = find_teams_to_evacuate(metadata, health_table_);
   const bool is_repair = teams.contains(source.id) && !teams.contains(destination.id) &&
-                         !find_waiting_teams(metadata, census_).contains(destination.id);
+                         !find_waiting_teams(metadata, health_table_).contains(destination.id);
   return source_copies.permits_move_to(destination_copies, is_repair);
 }
 
@@ -150,19 +153,20 @@ bool ShardMover::must_cancel_move(const Metadata& metadata, const KeyRange& rang
       evacuated_ranges_.contains(range) && !incomplete_teams_.contains(source.id);
   if (is_obsolete) CIRRUS_PROBE("an evacuation ends because its team has regained a member");
   const auto transfer = transfer_destinations_.find(source.id);
-  const bool has_wrong_destination =
-      transfer != transfer_destinations_.end() && transfer->second != destination.id &&
-      census_.count_copies(source).needs_member_transfer_to(census_.count_copies(destination));
-  return is_obsolete || has_wrong_destination || !can_receive_shards(destination, census_);
+  const bool has_wrong_destination = transfer != transfer_destinations_.end() &&
+                                     transfer->second != destination.id &&
+                                     health_table_.count_copies(source).needs_member_transfer_to(
+                                         health_table_.count_copies(destination));
+  return is_obsolete || has_wrong_destination || !can_receive_shards(destination, health_table_);
 }
 
 bool ShardMover::is_move_durable(const Team& destination, const Confirmation& confirmation) const {
   return confirmation.foreign_delta_count == editor_.get_foreign_delta_count() &&
          std::ranges::all_of(destination.members, [&](const TeamMember& member) {
-           return !census_.is_surviving(member) ||
+           return !health_table_.is_surviving(member) ||
                   (std::ranges::count(confirmation.previous_round, member) > 0 &&
                    std::ranges::count(confirmation.last_round, member) > 0 &&
-                   census_.has_copy(destination.id, member));
+                   health_table_.has_copy(destination.id, member));
          });
 }
 
@@ -189,7 +193,7 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
   }
 
   // Another distributor may have cancelled this move and begun an identical one.
-  const Team& next_owner = *metadata.find_team(choose_next_owner(shard, metadata, census_));
+  const Team& next_owner = *metadata.find_team(choose_next_owner(shard, metadata, health_table_));
   if (confirmation.foreign_delta_count != editor_.get_foreign_delta_count() ||
       confirmation.team != next_owner.id) {
     confirmation = {.foreign_delta_count = editor_.get_foreign_delta_count(),
@@ -198,13 +202,13 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
   }
   const bool is_owner = next_owner.id == shard.owner;
   const Team& other = *metadata.find_team(is_owner ? shard.destination : shard.owner);
-  const bool is_held =
-      shard.is_swapped
-          ? !can_replace_copies(shard, next_owner, other, census_)
-          : census_.count_copies(other).needs_member_transfer_to(census_.count_copies(next_owner));
+  const bool is_held = shard.is_swapped
+                           ? !can_replace_copies(shard, next_owner, other, health_table_)
+                           : health_table_.count_copies(other).needs_member_transfer_to(
+                                 health_table_.count_copies(next_owner));
   const auto plan_assignment = [&](const Shard& assigned) {
     const auto is_skipped = [&](const TeamMember& member) {
-      return !census_.is_surviving(member) ||
+      return !health_table_.is_surviving(member) ||
              std::ranges::count(confirmation.last_round, member) == 0;
     };
     Changes changes{AssignShard{range, assigned}};
@@ -212,7 +216,7 @@ Result<Changes> ShardMover::plan_move_end(const Metadata& metadata, const KeyRan
     return changes;
   };
   // A swap deletes no copy, so one confirmation suffices to restore the reads.
-  if ((shard.is_swapped || is_held) && !is_owner && census_.count_sources(other) == 0 &&
+  if ((shard.is_swapped || is_held) && !is_owner && health_table_.count_sources(other) == 0 &&
       !confirmation.last_round.empty()) {
     return plan_assignment(shard.swap_teams());
   }

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "roles/distributor/metadata_editor.h"
-#include "roles/distributor/node_census.h"
+#include "roles/distributor/node_health_table.h"
 
 namespace cirrus::distributor {
 
@@ -14,7 +14,7 @@ namespace cirrus::distributor {
 // cancelled: it goes to the first of its teams that has enough copies.
 class ShardMover {
  public:
-  ShardMover(RoleContext context, MetadataEditor& editor, const NodeCensus& census);
+  ShardMover(RoleContext context, MetadataEditor& editor, const NodeHealthTable& health_table);
 
   // Starts to supervise each running move that is not supervised yet.
   void supervise_moves();
@@ -51,7 +51,7 @@ class ShardMover {
 
   RoleContext context_;
   MetadataEditor& editor_;
-  const NodeCensus& census_;
+  const NodeHealthTable& health_table_;
   std::set<KeyRange> supervised_ranges_;
   // The supervised ranges whose owner has lacked a member, and the teams that lack one now.
   std::set<KeyRange> evacuated_ranges_;

@@ -69,12 +69,12 @@ void plan_merges(const ShardLayout& layout, Changes& changes) {
 
 }  // namespace
 
-Changes ShardPlanner::plan(const Metadata& metadata, const NodeCensus& census,
+Changes ShardPlanner::plan(const Metadata& metadata, const NodeHealthTable& health_table,
                            const std::set<KeyRange>& held_ranges) {
   if (metadata.get_teams().empty()) return {};
   const ShardLayout layout(metadata, loads_.get_loads(), options_);
   // Moves go first: under growing data some shard needs a split in every round.
-  Changes changes = plan_moves(metadata, census, layout, held_ranges, options_, budget_);
+  Changes changes = plan_moves(metadata, health_table, layout, held_ranges, options_, budget_);
   if (!changes.empty()) return changes;
   has_split_busy_shard_ |= plan_splits(layout, metadata.get_teams().size() > 1, changes);
   plan_merges(layout, changes);

@@ -6,7 +6,7 @@
 #include "protocol/shard_messages.h"
 #include "roles/distributor/metadata_editor.h"
 #include "roles/distributor/move_budget.h"
-#include "roles/distributor/node_census.h"
+#include "roles/distributor/node_health_table.h"
 #include "roles/distributor/shard_load_table.h"
 
 namespace cirrus::distributor {
@@ -19,7 +19,7 @@ class ShardPlanner {
       : options_(options), loads_(loads) {}
 
   // Returns the result of plan_moves(); if that is empty, splits and merges.
-  Changes plan(const Metadata& metadata, const NodeCensus& census,
+  Changes plan(const Metadata& metadata, const NodeHealthTable& health_table,
                const std::set<KeyRange>& held_ranges = {});
 
   // Returns whether a plan since the previous call has split a shard with too much traffic.

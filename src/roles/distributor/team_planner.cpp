@@ -15,27 +15,27 @@ constexpr ptrdiff_t kMaxStalledJoinerCount = 2;
 
 // Such a member stays until the team is replicated. As a spare it would appear healthy, rejoin, and
 // hold the logs again.
-bool is_stalled_joiner(const TeamMember& member, const NodeCensus& census) {
-  return !member.is_ready && census.get_stall(member.node.id) != StorageStall::none &&
-         !census.get_configuration().is_drained(member.node.id);
+bool is_stalled_joiner(const TeamMember& member, const NodeHealthTable& health_table) {
+  return !member.is_ready && health_table.get_stall(member.node.id) != StorageStall::none &&
+         !health_table.get_configuration().is_drained(member.node.id);
 }
 
 // The members that are expected to stay in the team. Those that await their availability zone are
 // at most a minority, because the logs are trimmed only while a majority has copies.
-std::vector<NodeInfo> list_staying_members(const Team& team, const NodeCensus& census) {
+std::vector<NodeInfo> list_staying_members(const Team& team, const NodeHealthTable& health_table) {
   std::vector<NodeInfo> nodes;
   size_t awaited_count = 0;
   for (const TeamMember& member : team.members) {
-    const MemberState state = census.get_member_state(team.id, member);
-    const bool is_awaited = census.is_awaited(team.id, member) &&
-                            2 * ++awaited_count < census.get_configuration().replica_count;
+    const MemberState state = health_table.get_member_state(team.id, member);
+    const bool is_awaited = health_table.is_awaited(team.id, member) &&
+                            2 * ++awaited_count < health_table.get_configuration().replica_count;
     if (is_awaited || (state != leaving && state != lost)) nodes.push_back(member.node);
   }
   return nodes;
 }
 
-std::set<std::string> get_staying_zones(const Team& team, const NodeCensus& census) {
-  return list_zones(list_staying_members(team, census));
+std::set<std::string> get_staying_zones(const Team& team, const NodeHealthTable& health_table) {
+  return list_zones(list_staying_members(team, health_table));
 }
 
 void remove_zone(const std::string& zone, std::vector<NodeInfo>& nodes) {
@@ -43,17 +43,17 @@ void remove_zone(const std::string& zone, std::vector<NodeInfo>& nodes) {
 }
 
 // Whether the team has no replacement under way, and needs none.
-bool is_settled(const Team& team, const NodeCensus& census) {
-  const size_t replica_count = census.get_configuration().replica_count;
+bool is_settled(const Team& team, const NodeHealthTable& health_table) {
+  const size_t replica_count = health_table.get_configuration().replica_count;
   return team.members.size() == replica_count &&
-         census.count_members(team, {serving}) == replica_count;
+         health_table.count_members(team, {serving}) == replica_count;
 }
 
 // The disk space that a new member needs for its copy.
-int64_t estimate_copy_bytes(const Team& team, const NodeCensus& census) {
+int64_t estimate_copy_bytes(const Team& team, const NodeHealthTable& health_table) {
   uint64_t byte_count = 0;
   for (const TeamMember& member : team.members) {
-    if (const NodeReport* report = census.find_live_node(member.node.id)) {
+    if (const NodeReport* report = health_table.find_live_node(member.node.id)) {
       byte_count =
           std::max(byte_count, report->storage->stored_bytes + report->storage->compaction_bytes);
     }
@@ -61,40 +61,43 @@ int64_t estimate_copy_bytes(const Team& team, const NodeCensus& census) {
   return static_cast<int64_t>(byte_count);
 }
 
-bool has_space_for_copy(const NodeReport& report, int64_t byte_count, const NodeCensus& census) {
-  return census.get_usable_bytes(report) >= byte_count + NodeCensus::get_reserved_bytes(report);
+bool has_space_for_copy(const NodeReport& report, int64_t byte_count,
+                        const NodeHealthTable& health_table) {
+  return health_table.get_usable_bytes(report) >=
+         byte_count + NodeHealthTable::get_reserved_bytes(report);
 }
 
 // Whether the copies of `source`'s shards stay in as many zones while `transferred_node` rebuilds.
 // They do not if the survivors of `destination` share their zones with the rest of `source`.
 bool keeps_zone_count(Team source, NodeId transferred_node, const Team& destination,
-                      const NodeCensus& census) {
+                      const NodeHealthTable& health_table) {
   std::erase_if(source.members, [](const TeamMember& member) { return !member.is_ready; });
-  const CopyCounts source_copies = census.count_copies(source);
+  const CopyCounts source_copies = health_table.count_copies(source);
   Team holders = std::move(source);
   std::ranges::copy_if(destination.members, std::back_inserter(holders.members),
-                       [&](const TeamMember& member) { return census.is_surviving(member); });
+                       [&](const TeamMember& member) { return health_table.is_surviving(member); });
   // The destination's zones may replace an earlier transferred member. They are required only
   // while an absent member is awaited, so that a drain or the hold timeout ends the wait.
   const size_t required_count = source_copies.awaited_count > source_copies.surviving_count
-                                    ? census.count_copies(holders).awaited_count
+                                    ? health_table.count_copies(holders).awaited_count
                                     : source_copies.awaited_count;
   std::erase_if(holders.members,
                 [&](const TeamMember& member) { return member.node.id == transferred_node; });
-  return census.count_copies(holders).awaited_count >= required_count;
+  return health_table.count_copies(holders).awaited_count >= required_count;
 }
 
 class TeamPlanner {
  public:
-  TeamPlanner(const Metadata& metadata, const NodeCensus& census, NextIds next_ids, Random& random)
+  TeamPlanner(const Metadata& metadata, const NodeHealthTable& health_table, NextIds next_ids,
+              Random& random)
       : metadata_(metadata),
-        census_(census),
+        health_table_(health_table),
         next_ids_(next_ids),
-        replica_count_(census.get_configuration().replica_count),
-        spares_(census.get_spares(metadata)) {
+        replica_count_(health_table.get_configuration().replica_count),
+        spares_(health_table.get_spares(metadata)) {
     // A stranded copy on a spare may be what a team without a source needs for its salvage.
     const auto lacks_source = [&](const auto& entry) {
-      return census.count_sources(entry.second) == 0;
+      return health_table.count_sources(entry.second) == 0;
     };
     if (std::ranges::any_of(metadata.get_teams(), lacks_source)) {
       std::erase_if(spares_, [](const NodeReport* spare) {
@@ -103,14 +106,14 @@ class TeamPlanner {
     }
     random.shuffle(spares_);
     for (const auto& [id, team] : metadata.get_teams()) {
-      const auto& zones = zones_by_team_.emplace_back(get_staying_zones(team, census));
+      const auto& zones = zones_by_team_.emplace_back(get_staying_zones(team, health_table));
       if (zones.size() < replica_count_) incomplete_team_zones_.insert(zones.begin(), zones.end());
     }
   }
 
   Changes plan() {
     size_t reserved_spare_count =
-        choose_spare_count(census_.get_configuration(), metadata_, list_live_nodes());
+        choose_spare_count(health_table_.get_configuration(), metadata_, list_live_nodes());
     std::vector<Team> teams;
     for (const auto& [id, current_team] : metadata_.get_teams()) {
       Team& team = teams.emplace_back(current_team);
@@ -119,30 +122,30 @@ class TeamPlanner {
       add_replacements(team);
       add_larger_member(team);
       update_fullness(team);
-      reserved_spare_count += census_.count_members(team, {down});
+      reserved_spare_count += health_table_.count_members(team, {down});
     }
     // The repairs of all teams have had the first choice of the spares.
     for (Team& team : teams) {
       add_spreading_member(team);
       if (team != *metadata_.find_team(team.id)) changes_.emplace_back(PutTeam{std::move(team)});
     }
-    if (census_.have_registrations_settled()) form_teams(reserved_spare_count);
+    if (health_table_.have_registrations_settled()) form_teams(reserved_spare_count);
     return std::move(changes_);
   }
 
  private:
   std::vector<NodeInfo> list_live_nodes() const {
     std::vector<NodeInfo> nodes;
-    for (const NodeReport* report : census_.list_live_nodes()) nodes.push_back(report->node);
+    for (const NodeReport* report : health_table_.list_live_nodes()) nodes.push_back(report->node);
     return nodes;
   }
 
   void refresh_members(Team& team) const {
     for (TeamMember& member : team.members) {
-      if (const NodeReport* report = census_.find_live_node(member.node.id)) {
+      if (const NodeReport* report = health_table_.find_live_node(member.node.id)) {
         member.node = report->node;
       }
-      member.is_ready |= census_.get_member_state(team.id, member) == serving;
+      member.is_ready |= health_table_.get_member_state(team.id, member) == serving;
     }
   }
 
@@ -156,7 +159,7 @@ class TeamPlanner {
     while (kept_nodes.size() < replica_count_) {
       const TeamMember* best = nullptr;
       for (const TeamMember& member : team.members) {
-        if (census_.get_member_state(team.id, member) != serving ||
+        if (health_table_.get_member_state(team.id, member) != serving ||
             is_zone_used(kept_nodes, member.node)) {
           continue;
         }
@@ -175,9 +178,9 @@ class TeamPlanner {
     const bool has_full_member =
         std::ranges::any_of(team.members, [&](const auto& m) { return lacks_space(team, m); });
     std::erase_if(team.members, [&](const TeamMember& member) {
-      const MemberState state = census_.get_member_state(team.id, member);
+      const MemberState state = health_table_.get_member_state(team.id, member);
       const bool is_failed_joiner = !member.is_ready && (state == leaving || state == lost) &&
-                                    !is_stalled_joiner(member, census_);
+                                    !is_stalled_joiner(member, health_table_);
       const bool is_joining = !member.is_ready && state == copying;
       if (!is_replicated) return is_failed_joiner && !kept_nodes.empty();
       const bool is_needed_joiner =
@@ -192,37 +195,39 @@ class TeamPlanner {
   // Otherwise, a stalled joiner may have the team's best copy.
   bool has_ready_copy(const Team& team) const {
     return std::ranges::any_of(team.members, [&](const TeamMember& member) {
-      return member.is_ready && census_.is_healthy(member.node.id) &&
-             census_.has_copy(team.id, member);
+      return member.is_ready && health_table_.is_healthy(member.node.id) &&
+             health_table_.has_copy(team.id, member);
     });
   }
 
   void add_replacements(Team& team) {
-    if (census_.count_sources(team) == 0) return;
-    const auto is_stalled = [&](const auto& member) { return is_stalled_joiner(member, census_); };
+    if (health_table_.count_sources(team) == 0) return;
+    const auto is_stalled = [&](const auto& member) {
+      return is_stalled_joiner(member, health_table_);
+    };
     const auto is_at_joiner_limit = [&] {
       return std::ranges::count_if(team.members, is_stalled) >= kMaxStalledJoinerCount;
     };
     // Each joiner holds the logs, so a series of them must leave time for trims.
     const auto delays_next_joiner = [&](const TeamMember& member) {
-      return is_stalled(member) && !census_.has_outlasted_trim_hold(member.node.id);
+      return is_stalled(member) && !health_table_.has_outlasted_trim_hold(member.node.id);
     };
     if (is_at_joiner_limit() &&
         (std::ranges::any_of(team.members, delays_next_joiner) || !has_ready_copy(team))) {
       return;
     }
-    std::vector<NodeInfo> nodes = list_staying_members(team, census_);
+    std::vector<NodeInfo> nodes = list_staying_members(team, health_table_);
     for (const TeamMember& member : team.members) {
       const auto is_successor = [&](const TeamMember& other) {
         return other.node.zone == member.node.zone && !is_full(team, other) &&
-               census_.get_member_state(team.id, other) == copying;
+               health_table_.get_member_state(team.id, other) == copying;
       };
       if (is_full(team, member) && std::ranges::none_of(team.members, is_successor)) {
         remove_zone(member.node.zone, nodes);
       }
     }
     while (list_zones(nodes).size() < replica_count_) {
-      const NodeReport* spare = take_spare(nodes, estimate_copy_bytes(team, census_));
+      const NodeReport* spare = take_spare(nodes, estimate_copy_bytes(team, health_table_));
       if (spare == nullptr) return;
       if (is_at_joiner_limit()) team.members.erase(std::ranges::find_if(team.members, is_stalled));
       CIRRUS_PROBE("a spare joins a team");
@@ -235,12 +240,12 @@ class TeamPlanner {
   void add_larger_member(Team& team) {
     const auto member =
         std::ranges::find_if(team.members, [&](const auto& m) { return lacks_space(team, m); });
-    if (member == team.members.end() || !is_settled(team, census_)) return;
-    const NodeReport& report = *census_.find_live_node(member->node.id);
-    std::vector<NodeInfo> nodes = list_staying_members(team, census_);
+    if (member == team.members.end() || !is_settled(team, health_table_)) return;
+    const NodeReport& report = *health_table_.find_live_node(member->node.id);
+    std::vector<NodeInfo> nodes = list_staying_members(team, health_table_);
     remove_zone(member->node.zone, nodes);
-    const int64_t needed_bytes =
-        static_cast<int64_t>(report.storage->stored_bytes) + 3 * census_.get_release_bytes(report);
+    const int64_t needed_bytes = static_cast<int64_t>(report.storage->stored_bytes) +
+                                 3 * health_table_.get_release_bytes(report);
     if (const NodeReport* spare = take_spare(nodes, needed_bytes)) {
       team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
     }
@@ -250,12 +255,13 @@ class TeamPlanner {
   // have to be replaced, as a suspect or for its lack of space, does not qualify.
   void add_spreading_member(Team& team) {
     const std::vector<NodeInfo> nodes = list_nodes(team.members);
-    if (compute_skew(nodes) == 0 || !is_settled(team, census_)) return;
-    const int64_t byte_count = estimate_copy_bytes(team, census_);
+    if (compute_skew(nodes) == 0 || !is_settled(team, health_table_)) return;
+    const int64_t byte_count = estimate_copy_bytes(team, health_table_);
     const auto is_suitable = [&](const NodeReport& spare) {
       return find_member_to_replace(nodes, spare.node) != nullptr &&
-             !census_.was_recently_suspect(spare.node.id) &&
-             has_space_for_copy(spare, byte_count + 3 * census_.get_release_bytes(spare), census_);
+             !health_table_.was_recently_suspect(spare.node.id) &&
+             has_space_for_copy(spare, byte_count + 3 * health_table_.get_release_bytes(spare),
+                                health_table_);
     };
     if (const NodeReport* spare = take_spare(nodes, byte_count, false, is_suitable)) {
       CIRRUS_PROBE("a spare joins a team from another availability zone");
@@ -266,13 +272,13 @@ class TeamPlanner {
   // Whether the member is a reason that the team refuses growth, of all tenants or of some.
   bool lacks_space(const Team& team, const TeamMember& member) const {
     if (team.is_full || team.restrictions.empty()) return is_full(team, member);
-    const NodeReport* report = census_.find_live_node(member.node.id);
-    return report != nullptr && !census_.can_end_restrictions(*report);
+    const NodeReport* report = health_table_.find_live_node(member.node.id);
+    return report != nullptr && !health_table_.can_end_restrictions(*report);
   }
 
   bool is_full(const Team& team, const TeamMember& member) const {
-    const NodeReport* report = census_.find_live_node(member.node.id);
-    return report != nullptr && census_.is_disk_full(*report, team.is_full);
+    const NodeReport* report = health_table_.find_live_node(member.node.id);
+    return report != nullptr && health_table_.is_disk_full(*report, team.is_full);
   }
 
   void update_fullness(Team& team) const {
@@ -311,7 +317,7 @@ class TeamPlanner {
     const std::multiset<std::string> partner_zones = list_partner_zones(used_zones);
     const auto get_rank = [&](const NodeReport* spare) {
       const std::string& zone = spare->node.zone;
-      const Duration time_since_stall = census_.get_time_since_stall(spare->node.id);
+      const Duration time_since_stall = health_table_.get_time_since_stall(spare->node.id);
       return std::tuple(is_team_new ? Duration() : time_since_stall,
                         -static_cast<int64_t>(count_colocated_members(members, spare->node)),
                         is_team_new ? availability_zone_sizes[spare->node.availability_zone] : 0,
@@ -321,7 +327,7 @@ class TeamPlanner {
     };
     const NodeReport* best = nullptr;
     for (const NodeReport* spare : spares_) {
-      const bool has_room = has_space_for_copy(*spare, byte_count, census_);
+      const bool has_room = has_space_for_copy(*spare, byte_count, health_table_);
       if (!has_room || is_zone_used(members, spare->node)) continue;
       if (is_suitable && !is_suitable(*spare)) continue;
       if (best == nullptr || get_rank(spare) > get_rank(best)) {
@@ -336,10 +342,10 @@ class TeamPlanner {
   size_t compute_new_team_limit() const {
     std::vector<NodeInfo> nodes = list_live_nodes();
     for (const auto& [id, team] : metadata_.get_teams()) {
-      std::ranges::copy(list_staying_members(team, census_), std::back_inserter(nodes));
+      std::ranges::copy(list_staying_members(team, health_table_), std::back_inserter(nodes));
     }
     std::erase_if(nodes, [&](const NodeInfo& node) {
-      return census_.get_configuration().is_drained(node.id);
+      return health_table_.get_configuration().is_drained(node.id);
     });
     return compute_availability_zone_limit(replica_count_, nodes);
   }
@@ -384,7 +390,7 @@ class TeamPlanner {
   }
 
   const Metadata& metadata_;
-  const NodeCensus& census_;
+  const NodeHealthTable& health_table_;
   NextIds next_ids_;
   size_t replica_count_;
   std::vector<const NodeReport*> spares_;
@@ -395,45 +401,48 @@ class TeamPlanner {
 
 }  // namespace
 
-Changes plan_team_changes(const Metadata& metadata, const NodeCensus& census, NextIds next_ids,
-                          Random& random) {
-  return TeamPlanner(metadata, census, next_ids, random).plan();
+Changes plan_team_changes(const Metadata& metadata, const NodeHealthTable& health_table,
+                          NextIds next_ids, Random& random) {
+  return TeamPlanner(metadata, health_table, next_ids, random).plan();
 }
 
-std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata, const NodeCensus& census) {
+std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata,
+                                        const NodeHealthTable& health_table) {
   std::set<TeamId> teams;
   // The team to keep if all lack a member: one that can receive, with the most copies.
   std::tuple<bool, size_t, TeamId> best_team;
   for (const auto& [id, team] : metadata.get_teams()) {
-    if (get_staying_zones(team, census).size() >= census.get_configuration().replica_count)
+    if (get_staying_zones(team, health_table).size() >=
+        health_table.get_configuration().replica_count)
       continue;
     teams.insert(id);
     // A move makes the copy of a member that it skips incomplete, which must not reverse the
     // choice.
     Team survivors = team;
     std::erase_if(survivors.members,
-                  [&](const auto& member) { return !census.is_surviving(member); });
-    best_team = std::max(best_team,
-                         {can_receive_shards(team, census), census.count_sources(survivors), id});
+                  [&](const auto& member) { return !health_table.is_surviving(member); });
+    best_team = std::max(best_team, {can_receive_shards(team, health_table),
+                                     health_table.count_sources(survivors), id});
   }
   if (teams.empty() || teams.size() < metadata.get_teams().size()) return teams;
   // A team in the same zones could neither repair that one nor gain a copy from it.
   const std::set<std::string> kept_zones =
-      get_staying_zones(*metadata.find_team(std::get<TeamId>(best_team)), census);
+      get_staying_zones(*metadata.find_team(std::get<TeamId>(best_team)), health_table);
   std::erase_if(teams, [&](TeamId id) {
-    return get_staying_zones(*metadata.find_team(id), census) == kept_zones;
+    return get_staying_zones(*metadata.find_team(id), health_table) == kept_zones;
   });
   return teams;
 }
 
-std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeCensus& census) {
+std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeHealthTable& health_table) {
   std::set<TeamId> teams;
   bool has_complete_team = false;
   for (const auto& [id, team] : metadata.get_teams()) {
-    const size_t zone_count = get_staying_zones(team, census).size();
-    const size_t replica_count = census.get_configuration().replica_count;
-    const size_t awaited_count = std::ranges::count_if(
-        team.members, [&](const TeamMember& member) { return census.is_awaited(team.id, member); });
+    const size_t zone_count = get_staying_zones(team, health_table).size();
+    const size_t replica_count = health_table.get_configuration().replica_count;
+    const size_t awaited_count = std::ranges::count_if(team.members, [&](const TeamMember& member) {
+      return health_table.is_awaited(team.id, member);
+    });
     if (zone_count >= replica_count + awaited_count) {
       has_complete_team = true;
     } else if (awaited_count > 0) {
@@ -443,18 +452,18 @@ std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeCensus& 
   return has_complete_team ? teams : std::set<TeamId>();
 }
 
-TeamId find_team_to_dissolve(const Metadata& metadata, const NodeCensus& census) {
+TeamId find_team_to_dissolve(const Metadata& metadata, const NodeHealthTable& health_table) {
   TeamNodes teams;
   std::vector<TeamId> skewed_teams;
   for (const auto& [id, team] : metadata.get_teams()) {
-    if (!is_settled(team, census)) return kNoTeam;
+    if (!is_settled(team, health_table)) return kNoTeam;
     teams[id] = list_nodes(team.members);
     if (compute_skew(teams[id]) > 0) skewed_teams.push_back(id);
   }
   if (skewed_teams.empty()) return kNoTeam;
   std::vector<NodeInfo> spares;
-  for (const NodeReport* spare : census.get_spares(metadata)) spares.push_back(spare->node);
-  const DonorSearch search(teams, spares, census.get_configuration().replica_count);
+  for (const NodeReport* spare : health_table.get_spares(metadata)) spares.push_back(spare->node);
+  const DonorSearch search(teams, spares, health_table.get_configuration().replica_count);
   std::pair<size_t, TeamId> best_donor{0, kNoTeam};
   for (const TeamId id : skewed_teams) {
     for (const NodeInfo& spare : spares) {
@@ -476,15 +485,16 @@ std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata) {
   return destinations;
 }
 
-Changes plan_member_transfer(Team source, Team destination, const NodeCensus& census) {
+Changes plan_member_transfer(Team source, Team destination, const NodeHealthTable& health_table) {
   if (source.members.size() < 2) return {};
-  const std::set<std::string> zones = get_staying_zones(destination, census);
-  const int64_t byte_count = estimate_copy_bytes(destination, census);
+  const std::set<std::string> zones = get_staying_zones(destination, health_table);
+  const int64_t byte_count = estimate_copy_bytes(destination, health_table);
   const auto member = std::ranges::find_if(source.members, [&](const TeamMember& candidate) {
-    return census.get_member_state(source.id, candidate) == serving &&
+    return health_table.get_member_state(source.id, candidate) == serving &&
            !zones.contains(candidate.node.zone) &&
-           has_space_for_copy(*census.find_live_node(candidate.node.id), byte_count, census) &&
-           keeps_zone_count(source, candidate.node.id, destination, census);
+           has_space_for_copy(*health_table.find_live_node(candidate.node.id), byte_count,
+                              health_table) &&
+           keeps_zone_count(source, candidate.node.id, destination, health_table);
   });
   if (member == source.members.end()) return {};
   CIRRUS_PROBE("a member of an evacuated team joins the destination");
@@ -503,14 +513,15 @@ void renew_skipped_members(const Team& destination,
   if (team != destination) changes.emplace_back(PutTeam{std::move(team)});
 }
 
-bool can_receive_shards(const Team& team, const NodeCensus& census) {
+bool can_receive_shards(const Team& team, const NodeHealthTable& health_table) {
   // Moves do not wait for a member that no longer survives.
   const auto is_stalled = [&](const TeamMember& member) {
-    return census.is_surviving(member) && census.get_stall(member.node.id) != StorageStall::none;
+    return health_table.is_surviving(member) &&
+           health_table.get_stall(member.node.id) != StorageStall::none;
   };
   if (std::ranges::any_of(team.members, is_stalled)) return false;
   return !team.refuses_any_growth() && std::ranges::all_of(team.members, &TeamMember::is_ready) &&
-         census.count_members(team, {serving, copying, leaving}) > 0;
+         health_table.count_members(team, {serving, copying, leaving}) > 0;
 }
 
 }  // namespace cirrus::distributor

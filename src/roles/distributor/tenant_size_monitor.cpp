@@ -25,10 +25,10 @@ void add_first_tenants(const PagedMap<TenantId>& names, std::set<TenantId>& tena
 }  // namespace
 
 TenantSizeMonitor::TenantSizeMonitor(RoleContext context, MetadataEditor& editor,
-                                     const NodeCensus& census, Duration check_interval)
+                                     const NodeHealthTable& health_table, Duration check_interval)
     : context_(context),
       editor_(editor),
-      planner_(census),
+      planner_(health_table),
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(check_due_tenants(check_interval));
 }

@@ -9,8 +9,8 @@ namespace cirrus::distributor {
 // Measures the stored bytes of tenants, for a GrowthPlanner and for operators.
 class TenantSizeMonitor {
  public:
-  TenantSizeMonitor(RoleContext context, MetadataEditor& editor, const NodeCensus& census,
-                    Duration check_interval);
+  TenantSizeMonitor(RoleContext context, MetadataEditor& editor,
+                    const NodeHealthTable& health_table, Duration check_interval);
 
   // Requires: `service` is destroyed before the monitor.
   void add_handlers(rpc::Service& service);

@@ -46,7 +46,7 @@ void Replica::handle_persist_early(const PersistEarlyMessage& /*message*/) {
 }
 
 Result<CopyDescription> Replica::handle_describe_copy(const DescribeCopyRequest& request) {
-  // A node that has restarted since the survey must first replay what only the logs hold.
+  // A node that has restarted since the inventory must first replay what only the logs hold.
   const VersionTracker& versions = state_.versions;
   if (request.should_strand && versions.is_following_stream() &&
       versions.get_committed() >= versions.get_followed_history().forced_timeline.start_version) {

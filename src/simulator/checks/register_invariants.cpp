@@ -207,11 +207,12 @@ void RegisterInvariants::check_view(const TappedCall<RegisterNodeRequest>& call)
   if (std::exchange(checked_view_id_, view_id) == view_id) return;
   const Result<ClusterView> view = call.decode_item();
   if (!view.is_ok()) return;
-  for (const NodeDuty& duty : list_duties(*view)) {
-    const bool needs_disk = duty.kind == RoleKind::log || duty.kind == RoleKind::coordinator;
-    if (!needs_disk || !view->state.configuration.is_retired(duty.node.id)) continue;
+  for (const RoleAssignment& assignment : list_role_assignments(*view)) {
+    const bool needs_disk =
+        assignment.kind == RoleKind::log || assignment.kind == RoleKind::coordinator;
+    if (!needs_disk || !view->state.configuration.is_retired(assignment.node.id)) continue;
     violations_.add("register: {} publishes a {} on the retired node {}", call.process.get_name(),
-                    get_role_name(duty.kind), duty.node.address.to_string());
+                    get_role_name(assignment.kind), assignment.node.address.to_string());
   }
   const std::vector<GenerationId> ids = list_generation_ids(view->state);
   if (!chosen_generation_lists_.contains(ids)) {

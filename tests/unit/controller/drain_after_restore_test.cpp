@@ -1,7 +1,7 @@
 // The drain of dead nodes that may hold the only copy of commits after a restore.
 
 #include "cluster/status/stop_conditions.h"
-#include "roles/controller/placement/drain_review.h"
+#include "roles/controller/placement/drain_reconciler.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/controller/cluster_fixture.h"
 #include "unit/controller/registry_fixture.h"
@@ -88,7 +88,7 @@ class DrainAfterRestore : public ClusterFixture {
       ASSERT_LT(step_count, 3000);
       const ClusterStatus status = fetch_status();
       ASSERT_EQ(
-          std::ranges::count(status.view->state.unused_data_holders, member_id, &NodeInfo::id), 1)
+          std::ranges::count(status.view->state.orphaned_data_holders, member_id, &NodeInfo::id), 1)
           << "step_count " << step_count;
       const ObservedNode* observed = status.find_node(member_id);
       if (observed != nullptr && observed->report.quarantined_directory_count > 0) return;
@@ -347,9 +347,9 @@ TEST_F(UnusedDataRecord, CoversANodeThatStopsBeforeItDetectsItsLostVersions) {
   };
   add_stopped_node(100);
   const NodeId newer_node = add_stopped_node(101);
-  controller::record_unused_data(registry, state);
-  ASSERT_EQ(state.unused_data_holders.size(), 1U);
-  EXPECT_EQ(state.unused_data_holders.front().id, newer_node);
+  controller::record_orphaned_data(registry, state);
+  ASSERT_EQ(state.orphaned_data_holders.size(), 1U);
+  EXPECT_EQ(state.orphaned_data_holders.front().id, newer_node);
 }
 
 TEST_F(UnusedDataRecord, CoversAStrandedMemberOnlyIfItMayHoldLostCommits) {
@@ -359,8 +359,8 @@ TEST_F(UnusedDataRecord, CoversAStrandedMemberOnlyIfItMayHoldLostCommits) {
         .team = 1, .is_stranded = true, .may_hold_lost_commits = may_hold_lost_commits};
     registry.record_heartbeat(reports[node]);
     ClusterState state;
-    controller::record_unused_data(registry, state);
-    EXPECT_EQ(state.unused_data_holders.size(), may_hold_lost_commits ? 1U : 0U);
+    controller::record_orphaned_data(registry, state);
+    EXPECT_EQ(state.orphaned_data_holders.size(), may_hold_lost_commits ? 1U : 0U);
   }
 }
 

@@ -1,4 +1,4 @@
-#include "roles/controller/placement/placement_review.h"
+#include "roles/controller/placement/placement_reconciler.h"
 #include "unit/controller/registry_fixture.h"
 
 namespace cirrus::controller {
@@ -16,9 +16,9 @@ class PlacementTest : public RegistryFixture {
     view.state.generations = {{.start_version = 1, .log_groups = roles.log_groups}};
     view.transaction_roles = roles.transaction_roles;
     registry.set_log_groups(roles.log_groups);
-    review.emplace(registry, options, 0, random);
-    review->record_failed_nodes(nullptr);
-    review->update_replaceable_roles(view);
+    reconciler.emplace(registry, options, 0, random);
+    reconciler->record_failed_nodes(nullptr);
+    reconciler->update_replaceable_roles(view);
     std::map<NodeId, BootId> boot_ids;
     for (const PlacedRole& role : list_roles(roles.log_groups, roles.transaction_roles)) {
       boot_ids[role.instance.node.id] = 1;
@@ -44,8 +44,8 @@ class PlacementTest : public RegistryFixture {
   bool is_recovery_proposed_within(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
       run_for(250ms);
-      review->update_replaceable_roles(view);
-      if (review->find_recovery_reason(view)) return true;
+      reconciler->update_replaceable_roles(view);
+      if (reconciler->find_recovery_reason(view)) return true;
     }
     return false;
   }
@@ -59,7 +59,7 @@ class PlacementTest : public RegistryFixture {
   }
 
   ClusterView view;
-  std::optional<PlacementReview> review;
+  std::optional<PlacementReconciler> reconciler;
   std::optional<FaultDetector> detector;
 };
 
@@ -223,7 +223,7 @@ TEST_F(PlacementTest, LightRolesPreferAReadVersionProxyToARoleOfTheGeneration) {
   }
   run_for(options.tick_interval);
   view.distributor = view.rate_limiter = std::nullopt;
-  review->update_replaceable_roles(view);
+  reconciler->update_replaceable_roles(view);
   const std::set<NodeId> nodes{view.distributor->node.id, view.rate_limiter->node.id};
   EXPECT_EQ(nodes,
             std::set({view.read_version_proxies[0].node.id, view.read_version_proxies[1].node.id}));
@@ -388,7 +388,7 @@ TEST_F(PlacementTest, ConfiguredCountsApply) {
   add_nodes(4);
   start_generation();
   view.state.configuration.read_version_proxy_count = 3;
-  EXPECT_TRUE(review->update_replaceable_roles(view));
+  EXPECT_TRUE(reconciler->update_replaceable_roles(view));
   EXPECT_EQ(view.read_version_proxies.size(), 3);
   EXPECT_FALSE(is_recovery_proposed_within(5s));
   view.state.configuration.log_group_count = 2;
@@ -405,10 +405,10 @@ TEST_F(PlacementTest, LostReadVersionProxyIsReplacedWithoutAFault) {
   const NodeId lost_node = view.read_version_proxies[0].node.id;
   disconnect_node(lost_node);
   EXPECT_FALSE(detector->find_fault());
-  EXPECT_TRUE(review->has_lost_replaceable_role(view));
-  EXPECT_TRUE(review->update_replaceable_roles(view));
+  EXPECT_TRUE(reconciler->has_lost_replaceable_role(view));
+  EXPECT_TRUE(reconciler->update_replaceable_roles(view));
   EXPECT_NE(view.read_version_proxies.at(0).node.id, lost_node);
-  EXPECT_FALSE(review->update_replaceable_roles(view));
+  EXPECT_FALSE(reconciler->update_replaceable_roles(view));
 }
 
 TEST_F(PlacementTest, ReplacementOfAnIsolatedProxyAvoidsBothZonesOfTheBrokenLink) {
@@ -424,9 +424,9 @@ TEST_F(PlacementTest, ReplacementOfAnIsolatedProxyAvoidsBothZonesOfTheBrokenLink
     get_health(proxy).suspected_nodes = {log.node.id};
     run_for(options.tick_interval);
     ClusterView next_view = view;
-    EXPECT_FALSE(review->update_replaceable_roles(next_view));
+    EXPECT_FALSE(reconciler->update_replaceable_roles(next_view));
     run_for(options.accusation_timeout);
-    ASSERT_TRUE(review->update_replaceable_roles(next_view));
+    ASSERT_TRUE(reconciler->update_replaceable_roles(next_view));
     EXPECT_NE(next_view.read_version_proxies.at(0).node.zone, proxy.node.zone);
     EXPECT_NE(next_view.read_version_proxies.at(0).node.zone, log.node.zone);
   }

@@ -87,9 +87,9 @@ TEST_F(SingleHistory, ForcedChangeRefusesARetiredNode) {
 
 TEST_F(SingleHistory, RestartedCoordinatorsRefuseAnUnpublishedGeneration) {
   rpc::Transport& transport = cluster->get_transport();
-  const RegisterSurvey survey =
-      cluster->run(survey_register(transport, list_addresses(coordinators), SurveyExtent::all));
-  RegisterValue unpublished = survey.newest_state.value.value();
+  const RegisterInventory inventory = cluster->run(
+      collect_register_inventory(transport, list_addresses(coordinators), InventoryExtent::all));
+  RegisterValue unpublished = inventory.newest_state.value.value();
   unpublished.stamp = {1000, 1};
   ++unpublished.state.generations.back().id;
   History& history = unpublished.state.history;

@@ -64,7 +64,7 @@ class StaggeredRestore : public ClusterFixture {
   }
 
   // Accepts the plan with all its losses. Returns the count of those that consist of ranges.
-  size_t recover_with_forecast(bool may_omit_log_groups = false) {
+  size_t recover_after_dry_run(bool may_omit_log_groups = false) {
     const Result<RecoveryPlan> plan =
         cluster->run(fetch_recovery_plan(*cluster, may_omit_log_groups));
     EXPECT_TRUE(plan.is_ok()) << plan.get_error().message;
@@ -106,7 +106,7 @@ TEST_F(StaggeredRestore, ForcedRecoveryReadsTheRetiredGeneration) {
   take_early_snapshots({logs[2]});
   retire_generation();
   restore_snapshots();
-  EXPECT_EQ(recover_with_forecast(), 1U);
+  EXPECT_EQ(recover_after_dry_run(), 1U);
   EXPECT_TRUE(accept_reported_losses(*cluster).empty());
   check_restored_cluster();
 }
@@ -118,7 +118,7 @@ TEST_F(StaggeredRestore, CopiesEndBeforeAGenerationThatNoSnapshotHolds) {
   retire_generation();
   ASSERT_TRUE(cluster->set_value("third key", "value").is_ok());
   restore_snapshots();
-  EXPECT_EQ(recover_with_forecast(), 1U);
+  EXPECT_EQ(recover_after_dry_run(), 1U);
   EXPECT_TRUE(accept_reported_losses(*cluster).empty());
   check_restored_cluster();
   EXPECT_EQ(read_value("third key"), "absent");
@@ -128,7 +128,7 @@ TEST_F(StaggeredRestore, RecoveryWithoutTheLastLogsReadsTheRetiredGeneration) {
   take_early_snapshots({});
   retire_generation();
   restore_snapshots();
-  EXPECT_GT(recover_with_forecast(true), 0U);
+  EXPECT_GT(recover_after_dry_run(true), 0U);
   EXPECT_TRUE(accept_reported_losses(*cluster).empty());
   check_restored_cluster();
 }
@@ -165,7 +165,7 @@ TEST_P(StaggeredRestoreOfATail, CopiesReadItFromTheRetiredGeneration) {
   const Generation generation = cluster->inspect().view->get_generation();
   ASSERT_EQ(generation.begin_version == generation.recovery_version, has_witness);
   restore_snapshots();
-  EXPECT_EQ(recover_with_forecast(), 1U);
+  EXPECT_EQ(recover_after_dry_run(), 1U);
   EXPECT_TRUE(accept_reported_losses(*cluster).empty());
   check_restored_cluster();
   EXPECT_EQ(read_value("tail key"), "value");
@@ -201,7 +201,7 @@ TEST_F(StaggeredRestore, LateStorageCopyKeepsTheLaterCommits) {
   retire_generation();
   ASSERT_TRUE(cluster->set_value("later key", "value").is_ok());
   restore_snapshots();
-  EXPECT_EQ(recover_with_forecast(), 0U);
+  EXPECT_EQ(recover_after_dry_run(), 0U);
   check_restored_cluster();
   EXPECT_EQ(read_value("later key"), "value");
 }
@@ -321,7 +321,7 @@ class StaggeredRestoreOfMoves : public StaggeredRestoreOfTwoTeams,
   void recover_from_snapshots() {
     restore_snapshots();
     ASSERT_FALSE(cluster->inspect().view.has_value());
-    recover_with_forecast();
+    recover_after_dry_run();
     accept_reported_losses(*cluster);
     get_world().run_for(60s);
   }
@@ -479,7 +479,7 @@ TEST_F(StaggeredRestore, CopiesOfDrainedNodesReadTheLoggedCommits) {
     node->wipe_disk();
   }
   restore_snapshots();
-  recover_with_forecast();
+  recover_after_dry_run();
   accept_reported_losses(*cluster);
   get_world().run_for(60s);
   EXPECT_EQ(read_value("logged key"), "value");

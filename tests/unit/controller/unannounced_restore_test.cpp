@@ -95,8 +95,8 @@ TEST_F(UnannouncedRestore, CoordinatorsAcceptNoValueOfTheOtherHistory) {
   add_late_coordinators(1, 20);
   const auto read_state = [&] {
     return cluster
-        ->run(survey_register(cluster->get_transport(), list_addresses(coordinators),
-                              SurveyExtent::all))
+        ->run(collect_register_inventory(cluster->get_transport(), list_addresses(coordinators),
+                                         InventoryExtent::all))
         .newest_state;
   };
   RegisterClient client(cluster->get_transport(), {}, read_state());

@@ -25,50 +25,50 @@ Membership make_membership(uint64_t number, std::string_view hosts) {
   return membership;
 }
 
-void record_answers(ElectionTally& tally, std::string_view hosts, const ElectionState& state) {
-  for (const char host : hosts) tally.record_answer(make_address(host), state);
+void record_answers(VoteCounter& counter, std::string_view hosts, const ElectionState& state) {
+  for (const char host : hosts) counter.record_answer(make_address(host), state);
 }
 
-TEST(ElectionTally, StaleAnswerDoesNotDisplaceTheSeeds) {
-  ElectionTally tally(make_addresses("cde"));
-  record_answers(tally, "c", {make_membership(1, "abc")});
-  EXPECT_FALSE(tally.get_confirmed_membership().has_value());
-  record_answers(tally, "de", {make_membership(2, "cde")});
-  EXPECT_EQ(tally.get_confirmed_membership(), make_membership(2, "cde"));
-  EXPECT_TRUE(std::ranges::equal(tally.get_contacts(), make_addresses("cde")));
+TEST(VoteCounter, StaleAnswerDoesNotDisplaceTheSeeds) {
+  VoteCounter counter(make_addresses("cde"));
+  record_answers(counter, "c", {make_membership(1, "abc")});
+  EXPECT_FALSE(counter.get_confirmed_membership().has_value());
+  record_answers(counter, "de", {make_membership(2, "cde")});
+  EXPECT_EQ(counter.get_confirmed_membership(), make_membership(2, "cde"));
+  EXPECT_TRUE(std::ranges::equal(counter.get_contacts(), make_addresses("cde")));
 }
 
-TEST(ElectionTally, UnfinishedChangeLeadsToItsTargetAndConfirmsNothing) {
-  ElectionTally tally(make_addresses("abc"));
-  record_answers(tally, "abc", {make_membership(1, "abc"), make_addresses("def")});
-  EXPECT_FALSE(tally.get_confirmed_membership().has_value());
-  record_answers(tally, "de", {make_membership(2, "def")});
-  EXPECT_EQ(tally.get_confirmed_membership(), make_membership(2, "def"));
+TEST(VoteCounter, UnfinishedChangeLeadsToItsTargetAndConfirmsNothing) {
+  VoteCounter counter(make_addresses("abc"));
+  record_answers(counter, "abc", {make_membership(1, "abc"), make_addresses("def")});
+  EXPECT_FALSE(counter.get_confirmed_membership().has_value());
+  record_answers(counter, "de", {make_membership(2, "def")});
+  EXPECT_EQ(counter.get_confirmed_membership(), make_membership(2, "def"));
 }
 
-TEST(ElectionTally, UnconfirmedMembershipEndsWithItsLastAnswer) {
-  ElectionTally tally(make_addresses("abcx"));
-  record_answers(tally, "x", {make_membership(9, "xyz")});
-  record_answers(tally, "abc", {make_membership(2, "abc")});
-  EXPECT_EQ(tally.get_membership(), make_membership(9, "xyz"));
-  tally.record_answer(make_address('x'), make_error(ErrorCode::connection_failed, "closed"));
-  EXPECT_EQ(tally.get_confirmed_membership(), make_membership(2, "abc"));
+TEST(VoteCounter, UnconfirmedMembershipEndsWithItsLastAnswer) {
+  VoteCounter counter(make_addresses("abcx"));
+  record_answers(counter, "x", {make_membership(9, "xyz")});
+  record_answers(counter, "abc", {make_membership(2, "abc")});
+  EXPECT_EQ(counter.get_membership(), make_membership(9, "xyz"));
+  counter.record_answer(make_address('x'), make_error(ErrorCode::connection_failed, "closed"));
+  EXPECT_EQ(counter.get_confirmed_membership(), make_membership(2, "abc"));
 }
 
-TEST(ElectionTally, ConfirmedMembershipIsNotLowered) {
-  ElectionTally tally(make_addresses("abc"));
-  record_answers(tally, "abc", {make_membership(2, "abc")});
-  record_answers(tally, "abc", {make_membership(1, "abd")});
-  EXPECT_EQ(tally.get_membership(), make_membership(2, "abc"));
+TEST(VoteCounter, ConfirmedMembershipIsNotLowered) {
+  VoteCounter counter(make_addresses("abc"));
+  record_answers(counter, "abc", {make_membership(2, "abc")});
+  record_answers(counter, "abc", {make_membership(1, "abd")});
+  EXPECT_EQ(counter.get_membership(), make_membership(2, "abc"));
 }
 
-TEST(ElectionTally, OnlyCurrentCoordinatorsNominate) {
-  ElectionTally tally(make_addresses("abcde"));
+TEST(VoteCounter, OnlyCurrentCoordinatorsNominate) {
+  VoteCounter counter(make_addresses("abcde"));
   const Candidacy candidacy{7, make_address('x'), true};
-  record_answers(tally, "abc", {make_membership(2, "cde"), {}, candidacy});
-  EXPECT_FALSE(tally.find_majority_nominee().has_value());
-  record_answers(tally, "d", {make_membership(2, "cde"), {}, candidacy});
-  EXPECT_EQ(tally.find_majority_nominee(), candidacy);
+  record_answers(counter, "abc", {make_membership(2, "cde"), {}, candidacy});
+  EXPECT_FALSE(counter.find_majority_nominee().has_value());
+  record_answers(counter, "d", {make_membership(2, "cde"), {}, candidacy});
+  EXPECT_EQ(counter.find_majority_nominee(), candidacy);
 }
 
 // Two candidates, and three coordinators that all have the same nomination.
@@ -82,10 +82,10 @@ class TwoCandidates : public testing::Test {
 
   void exchange_messages() {
     for (int round = 0; round < 4; ++round) {
-      record_answers(tally_, "abc", {make_membership(1, "abc"), {}, nomination_.get_nominee()});
+      record_answers(counter_, "abc", {make_membership(1, "abc"), {}, nomination_.get_nominee()});
       uint64_t watch_id = 0;
       for (node::Campaign* campaign : {&preferred_, &other_}) {
-        campaign->update(tally_, now_);
+        campaign->update(counter_, now_);
         const std::optional<Candidacy> candidacy = campaign->get_candidacy();
         ++watch_id;
         if (candidacy.has_value()) nomination_.renew(watch_id, *candidacy, now_ + kLease, now_);
@@ -96,7 +96,7 @@ class TwoCandidates : public testing::Test {
 
   Random random_{1};
   Instant now_;
-  ElectionTally tally_{make_addresses("abc")};
+  VoteCounter counter_{make_addresses("abc")};
   coordinator::Nomination nomination_;
   node::Campaign preferred_{random_, make_address('p'), kLease};
   node::Campaign other_{random_, make_address('o'), kLease};
@@ -105,11 +105,11 @@ class TwoCandidates : public testing::Test {
 TEST_F(TwoCandidates, CandidateThatHalfOfTheCoordinatorsCannotHearYields) {
   node::Campaign unheard(random_, make_address('u'), kLease);
   unheard.set_penalty(0);
-  ElectionTally tally(make_addresses("abcd"));
+  VoteCounter counter(make_addresses("abcd"));
   for (int step = 0; step < 10; ++step) {
-    record_answers(tally, "ab", {make_membership(1, "abcd"), {}, unheard.get_candidacy()});
-    record_answers(tally, "cd", {make_membership(1, "abcd"), {}, other_.get_candidacy()});
-    unheard.update(tally, now_ += kLease / 5);
+    record_answers(counter, "ab", {make_membership(1, "abcd"), {}, unheard.get_candidacy()});
+    record_answers(counter, "cd", {make_membership(1, "abcd"), {}, other_.get_candidacy()});
+    unheard.update(counter, now_ += kLease / 5);
   }
   EXPECT_GT(unheard.get_candidacy()->penalty, other_.get_candidacy()->penalty);
 }
@@ -133,8 +133,8 @@ TEST_F(TwoCandidates, SoleCandidateIsElectedAgainForANewTerm) {
 }
 
 TEST_F(TwoCandidates, PausedControllerDoesNotTrustOldAnswers) {
-  preferred_.update(tally_, now_ + 2 * kLease);
-  preferred_.update(tally_, now_ + 2 * kLease);
+  preferred_.update(counter_, now_ + 2 * kLease);
+  preferred_.update(counter_, now_ + 2 * kLease);
   EXPECT_FALSE(preferred_.is_elected());
 }
 
@@ -147,9 +147,9 @@ TEST_F(TwoCandidates, LateRenewalOfAPredecessorDeposesNobody) {
 }
 
 TEST_F(TwoCandidates, NodeThatReachesAMinorityDoesNotCampaign) {
-  tally_.record_answer(make_address('a'), Error{ErrorCode::connection_failed});
-  tally_.record_answer(make_address('b'), Error{ErrorCode::connection_failed});
-  other_.update(tally_, now_);
+  counter_.record_answer(make_address('a'), Error{ErrorCode::connection_failed});
+  counter_.record_answer(make_address('b'), Error{ErrorCode::connection_failed});
+  other_.update(counter_, now_);
   EXPECT_FALSE(other_.get_candidacy().has_value());
 }
 

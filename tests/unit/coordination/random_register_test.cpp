@@ -64,10 +64,10 @@ class RandomRegisterRun {
   // Two restarted coordinators of five wait for the disk of a wiped one.
   bool may_need_operator(const CoordinatorWorld::Client& reader) {
     if (!is_disk_wiped_) return false;
-    Task<RegisterSurvey> survey =
-        survey_register(reader.transport, get_addresses(candidates_), SurveyExtent::all);
+    Task<RegisterInventory> inventory = collect_register_inventory(
+        reader.transport, get_addresses(candidates_), InventoryExtent::all);
     const RegisterState newest_state =
-        test_.world.run(reader.process, std::move(survey)).newest_state;
+        test_.world.run(reader.process, std::move(inventory)).newest_state;
     const auto has_restarted = [this](const NodeInfo& voter) {
       return voter.id != wiped_node_id_ &&
              test_.world.find_process(voter.address.host)->get_start_count() > 1;

@@ -95,7 +95,7 @@ TEST_F(QuarantinedLastCopy, IsUsedOnlyAfterTheOpenCopyHasAnotherReplica) {
   expect_salvage_from_holder();
 }
 
-TEST_F(QuarantinedLastCopy, KeepsItsRangesDeferredAlthoughTheirLossIsAccepted) {
+TEST_F(QuarantinedLastCopy, KeepsItsRangesBlockedAlthoughTheirLossIsAccepted) {
   ASSERT_EQ(describe(run_recover()), "ok");
   accept_losses();
   run_for(kPersistenceDelay);

@@ -79,15 +79,15 @@ class PlannerTest : public testing::Test {
             .applied_version = version,
             .durable_version = version};
       }
-      census.update(nodes, configuration, now);
-      apply(plan_team_changes(metadata, census,
+      health_table.update(nodes, configuration, now);
+      apply(plan_team_changes(metadata, health_table,
                               {metadata.get_next_team_id(), metadata.get_next_tenant_number()},
                               random));
-      apply(plan_retention_changes(metadata, census, false));
+      apply(plan_retention_changes(metadata, health_table, false));
       std::vector<ShardLoad> loads;
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
       shard_loads.replace_loads({{"", Bytes(kAbsoluteKeyEnd)}}, std::move(loads), 1);
-      apply(shard_planner.plan(metadata, census));
+      apply(shard_planner.plan(metadata, health_table));
       if (can_finish_moves) finish_moves();
     }
   }
@@ -149,7 +149,7 @@ class PlannerTest : public testing::Test {
   std::set<NodeId> stalled_disks;
   std::set<NodeId> isolated_nodes;  // Stalled as members, and healthy as spares.
   Metadata metadata;
-  NodeCensus census{options};
+  NodeHealthTable health_table{options};
   ShardLoadTable shard_loads;
   ShardPlanner shard_planner{options, shard_loads};
   Random random{1};
@@ -175,7 +175,7 @@ TEST_F(PlannerTest, FormsTeamsInDistinctZonesAndKeepsSpares) {
 TEST_F(PlannerTest, KeepsSparesForTwoZonesOfALargeCluster) {
   add_machines(100);
   run_rounds(3);
-  EXPECT_EQ(census.get_spares(metadata).size(), 6);
+  EXPECT_EQ(health_table.get_spares(metadata).size(), 6);
 }
 
 class LabelledCluster : public PlannerTest {
@@ -247,7 +247,7 @@ TEST_F(PlannerTest, EvacuatesOneTeamForTheFirstLostMachineAndNoneForLaterOnes) {
     for (size_t index = 0; index < 3; ++index) nodes[3 * machine + index].is_alive = false;
     run_rounds(60);
     for (const auto& [id, team] : metadata.get_teams()) {
-      EXPECT_EQ(census.count_members(team, {MemberState::serving}), 3);
+      EXPECT_EQ(health_table.count_members(team, {MemberState::serving}), 3);
     }
     add_machines(1);
     run_rounds(10);
@@ -271,7 +271,7 @@ TEST_P(LostMachine, CostsOneTeamAlthoughItsNodesTimeOutOneByOne) {
   can_finish_moves = true;
   run_rounds(20);
   EXPECT_EQ(metadata.get_teams().size(), 9);
-  EXPECT_TRUE(find_teams_to_evacuate(metadata, census).empty());
+  EXPECT_TRUE(find_teams_to_evacuate(metadata, health_table).empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, LostMachine, testing::Range<size_t>(0, 10));
@@ -416,7 +416,7 @@ TEST_F(PlannerTest, EvacuatesATeamWhenThereIsNoSpare) {
   run_rounds(100);
   ASSERT_EQ(metadata.get_teams().size(), 2);
   for (const auto& [id, team] : metadata.get_teams()) {
-    EXPECT_EQ(census.count_members(team, {MemberState::serving}), 3);
+    EXPECT_EQ(health_table.count_members(team, {MemberState::serving}), 3);
   }
 }
 
@@ -482,8 +482,8 @@ TEST_F(PlannerTest, NeitherLogsNorTheEndOfCompactionsChangeWhetherADiskIsFull) {
       node.report.storage = {.compaction_bytes = 4 * kGibibyte};
     }
     nodes[1].report.roles = {{.reclaimable_bytes = log_gibibytes * kGibibyte}};
-    census.update(nodes, configuration, now);
-    return census.is_disk_full(nodes[0].report, was_full);
+    health_table.update(nodes, configuration, now);
+    return health_table.is_disk_full(nodes[0].report, was_full);
   };
   EXPECT_FALSE(is_full(5, 2, false));
   EXPECT_TRUE(is_full(5, 0, false));
@@ -500,11 +500,11 @@ TEST_F(PlannerTest, ClosedLogsCountAsFreeSpaceOnlyOnADiskWithAnOpenLog) {
   nodes[0].report.storage = {.compaction_bytes = 4 * kGibibyte};
   nodes[2].report.roles = {
       {.failure = Error{ErrorCode::generation_ended, {}}, .reclaimable_bytes = 2 * kGibibyte}};
-  census.update(nodes, configuration, now);
-  EXPECT_TRUE(census.is_disk_full(nodes[0].report, false));
+  health_table.update(nodes, configuration, now);
+  EXPECT_TRUE(health_table.is_disk_full(nodes[0].report, false));
   nodes[1].report.roles = {{.reclaimable_bytes = kMebibyte}};
-  census.update(nodes, configuration, now);
-  EXPECT_FALSE(census.is_disk_full(nodes[0].report, false));
+  health_table.update(nodes, configuration, now);
+  EXPECT_FALSE(health_table.is_disk_full(nodes[0].report, false));
 }
 
 TEST_F(PlannerTest, ClosedLogsShortenTheHoldTimeoutButAReleaseNeedsAMajority) {
@@ -594,9 +594,9 @@ TEST_F(PlannerTest, NodesOnOneDiskReserveAllUnpersistedBytesButOneCompaction) {
     node.report.storage = {.unpersisted_bytes = kGibibyte, .compaction_bytes = 4 * kGibibyte};
   }
   nodes[2].report.disk_space.device_id = 1;
-  census.update(nodes, configuration, now);
-  EXPECT_EQ(census.get_usable_bytes(nodes[0].report), (20 - 2 - 2 - 4) * kGibibyte);
-  EXPECT_EQ(census.get_usable_bytes(nodes[2].report), (20 - 2 - 1 - 4) * kGibibyte);
+  health_table.update(nodes, configuration, now);
+  EXPECT_EQ(health_table.get_usable_bytes(nodes[0].report), (20 - 2 - 2 - 4) * kGibibyte);
+  EXPECT_EQ(health_table.get_usable_bytes(nodes[2].report), (20 - 2 - 1 - 4) * kGibibyte);
 }
 
 TEST_F(PlannerTest, AddedTeamsTakeTheirShareOfOneTenantAndShardsMergeAfterAClear) {

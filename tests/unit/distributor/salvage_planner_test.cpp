@@ -28,10 +28,10 @@ class SalvageTest : public testing::Test {
   void add_copy(NodeId node, CopyDescription::State state, TeamId team, Version version,
                 const KeyRange& range) {
     const HistoryPoint point{state == following ? 1000 : 10, version};
-    survey[node] = {{.node = {node}}, {state, team, point, {{range, true, true}}}};
+    inventory[node] = {{.node = {node}}, {state, team, point, {{range, true, true}}}};
   }
 
-  SalvageSources get_sources() const { return {metadata, cluster_state, survey}; }
+  SalvageSources get_sources() const { return {metadata, cluster_state, inventory}; }
 
   std::vector<KeyRange> list_lost_ranges() const {
     std::vector<KeyRange> ranges;
@@ -57,7 +57,7 @@ class SalvageTest : public testing::Test {
     std::vector<KeyRange> lost_ranges = list_lost_ranges();
     const SalvageSources sources = get_sources();
     const std::set<TeamId> deferred =
-        find_deferred_teams(sources, find_losses(sources), accepted_losses);
+        find_blocked_teams(sources, find_losses(sources), accepted_losses);
     for (Changes changes;
          !(changes = plan_tenant_step(metadata, select_tenants(sources, deferred), {})).empty();) {
       apply_changes(changes, history.branch_version + 1);
@@ -76,13 +76,13 @@ class SalvageTest : public testing::Test {
                              .history = {{{10, 0}, {1000, 100}}, 1000, {1000, 100}}};
   History& history = cluster_state.history;
   Metadata metadata;
-  CopySurvey survey;
+  CopyInventory inventory;
   size_t max_streamed_id_count = 0;  // In one version.
 };
 
 TEST_F(SalvageTest, PrefersNewerRowsToThePositionOfAnUncorrectedSeed) {
   add_copy(1, stranded, 4, 99, all_keys);
-  survey[1].description.uncorrected_seed = {100, {40, true}};
+  inventory[1].description.uncorrected_seed = {100, {40, true}};
   add_copy(2, stranded, 3, 50, all_keys);
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(get_first_holder(""), 2);
@@ -100,7 +100,7 @@ TEST_F(SalvageTest, LostRangeBeforeAllTenantsListsNoTenant) {
 TEST_F(SalvageTest, PrefersMovedRowsToAnOlderCopyOfTheirDestination) {
   add_copy(1, stranded, 3, 50, all_keys);
   add_copy(2, stranded, 4, 99, all_keys);
-  survey[2].description.ranges = {{all_keys, false, true, 60}};
+  inventory[2].description.ranges = {{all_keys, false, true, 60}};
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(get_first_holder(""), 2);
 }
@@ -112,26 +112,26 @@ TEST_F(SalvageTest, PrefersAnOlderCopyToRowsThatASalvageMayHaveDropped) {
   apply_changes({Salvage{}}, 60);
   add_copy(1, stranded, 3, 50, all_keys);
   add_copy(2, stranded, 4, 99, all_keys);
-  survey[2].description.point.timeline = 55;
-  survey[2].description.ranges = {{all_keys, false, true, 60}};
+  inventory[2].description.point.timeline = 55;
+  inventory[2].description.ranges = {{all_keys, false, true, 60}};
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(get_first_holder(""), 1);
 }
 
 TEST_F(SalvageTest, UnscannedMemberDefersAnAcceptedLoss) {
   const auto find_deferred = [&] {
-    return find_deferred_teams(get_sources(), find_losses(get_sources()), {get_loss_id(3)});
+    return find_blocked_teams(get_sources(), find_losses(get_sources()), {get_loss_id(3)});
   };
-  survey[9] = {{.node = {9}}, {.is_scan_pending = true}};
+  inventory[9] = {{.node = {9}}, {.is_scan_pending = true}};
   EXPECT_TRUE(find_deferred().empty());
-  survey[1] = {{.node = {1}}, {.is_scan_pending = true}};
+  inventory[1] = {{.node = {1}}, {.is_scan_pending = true}};
   EXPECT_EQ(find_deferred(), std::set<TeamId>{3});
 }
 
 TEST_F(SalvageTest, KeepsTheRowVersionOfAnUncorrectedSeedInItsNextTeam) {
   const RowVersion row_version{30, false, 40};
   add_copy(1, stranded, 3, 99, all_keys);
-  survey[1].description.uncorrected_seed = {100, row_version, 7};
+  inventory[1].description.uncorrected_seed = {100, row_version, 7};
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(metadata.find_team(kNextTeam)->seed_version, 99);
   EXPECT_EQ(metadata.find_team(kNextTeam)->seed_row_version, row_version);
@@ -140,7 +140,7 @@ TEST_F(SalvageTest, KeepsTheRowVersionOfAnUncorrectedSeedInItsNextTeam) {
 
 TEST_F(SalvageTest, CountsASeedBeyondItsFirstEntryAsCurrentUnlessThatEntryIsLost) {
   add_copy(1, following, 3, 1500, all_keys);
-  CopyDescription& copy = survey[1].description;
+  CopyDescription& copy = inventory[1].description;
   copy.uncorrected_seed = {100, {40, true}};
   EXPECT_EQ(get_sources().get_row_version(copy), (RowVersion{100, true}));
   copy.uncorrected_seed = {101, {40, true}};
@@ -150,7 +150,7 @@ TEST_F(SalvageTest, CountsASeedBeyondItsFirstEntryAsCurrentUnlessThatEntryIsLost
 TEST_F(SalvageTest, CountsAnUncorrectedSeedOfAnAbandonedHistoryOnlyUpToTheFork) {
   history.timelines = {{10, 0}, {90, 30}, {1000, 100}};
   add_copy(1, stranded, 3, 59, all_keys);
-  CopyDescription& copy = survey[1].description;
+  CopyDescription& copy = inventory[1].description;
   copy.uncorrected_seed = {60, {40, true}};
   EXPECT_EQ(get_sources().get_row_version(copy), (RowVersion{30, false, 40}));
   copy.uncorrected_seed = {60, {25, true}};
@@ -178,7 +178,7 @@ TEST_F(SalvageTest, GivesEachRangeToItsNewestCopyAndRestoresTenants) {
   add_copy(1, stranded, 3, 120, all_keys);
   add_copy(2, stranded, 3, 180, {"", "m1"});
   add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
-  survey[2].description.tenants = {make_tenant_id(64)};
+  inventory[2].description.tenants = {make_tenant_id(64)};
   EXPECT_EQ(apply_salvage({get_loss_id(3)}), (std::vector<KeyRange>{{"m1", all_keys.end}}));
   EXPECT_EQ(get_first_holder("a"), 2);
   EXPECT_EQ(get_first_holder("z"), 7);
@@ -191,8 +191,8 @@ TEST_F(SalvageTest, RestoresATenantThatOnlyTheOlderOfTwoSourcesKnows) {
   add_copy(1, stranded, 3, 120, all_keys);
   add_copy(2, stranded, 3, 180, {"", "m1"});
   add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
-  survey[2].description.ranges[0].is_owned = false;
-  survey[7].description.tenants = {make_tenant_id(64)};
+  inventory[2].description.ranges[0].is_owned = false;
+  inventory[7].description.tenants = {make_tenant_id(64)};
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(get_first_holder("a"), 2);
   EXPECT_EQ(get_first_holder("z"), 7);
@@ -204,7 +204,7 @@ TEST_F(SalvageTest, RestoresNoTenantThatANewerOwnerLacks) {
   add_copy(1, stranded, 3, 120, all_keys);
   add_copy(2, stranded, 3, 180, {"", "m1"});
   add_copy(7, stranded, 4, 170, {"m1", all_keys.end});
-  survey[7].description.tenants = {make_tenant_id(64)};
+  inventory[7].description.tenants = {make_tenant_id(64)};
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(get_first_holder("z"), 7);
   EXPECT_EQ(metadata.get_tenant_names().size(), 0);
@@ -235,7 +235,7 @@ TEST_F(SalvageTest, LossIdChangesOnlyWithTheLoss) {
   add_copy(2, stranded, 3, 50, all_keys);
   apply_changes({AssignShard{{"", "m1"}, {3}}}, 30);
   EXPECT_EQ(get_loss_id(3), id);
-  survey.clear();
+  inventory.clear();
   EXPECT_NE(get_loss_id(3), id);
 }
 
@@ -253,7 +253,7 @@ TEST_F(SalvageTest, RecordsTheReplacementVersionAfterAMetadataReset) {
   const Timeline forced{64 * kUnprovenJump, 100};
   history = {{{10, 0}, forced}, forced.start_version, forced};
   metadata = make_reset_snapshot(forced.fork_version, forced.start_version).metadata;
-  survey[7] = {{.node = {7}}, {absent}};
+  inventory[7] = {{.node = {7}}, {absent}};
   EXPECT_EQ(apply_salvage({get_loss_id(kNoTeam)}), std::vector<KeyRange>{all_keys});
   EXPECT_GT(metadata.get_last_replacement_version(), forced.start_version);
 }
@@ -279,7 +279,7 @@ TEST_F(SalvageTest, CountsMissingVersionsBeyondTheLogs) {
   EXPECT_EQ(get_sources().count_missing_versions(0), 170);  // Without the jump to version 10.
 }
 
-TEST_F(SalvageTest, TakesNoCopyFromADeferredTeam) {
+TEST_F(SalvageTest, TakesNoCopyFromABlockedTeam) {
   const KeyRange upper_keys{"m1", all_keys.end};
   apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}}}}, AssignShard{upper_keys, {3, 4}},
                  AssignShard{upper_keys, {4}}},
@@ -295,18 +295,18 @@ TEST_F(SalvageTest, UnlistedTimelineIsNewerOnlyIfItSharesTheLastBranch) {
   const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
   history = {{{10, 0}, restore, forced}, forced.start_version, forced};
   add_copy(1, following, 3, forced.start_version, all_keys);
-  survey[1].description.point.timeline = forced.start_version;
+  inventory[1].description.point.timeline = forced.start_version;
   add_copy(7, stranded, 3, 4 * kUnprovenJump, all_keys);
-  survey[7].description.point.timeline = 4 * kUnprovenJump;
+  inventory[7].description.point.timeline = 4 * kUnprovenJump;
   EXPECT_TRUE(find_copies_to_strand(get_sources(), {}).empty());
-  survey[7].description.branch_version = restore.start_version;
+  inventory[7].description.branch_version = restore.start_version;
   EXPECT_EQ(find_copies_to_strand(get_sources(), {}), std::set<NodeId>{1});
 }
 
 TEST_F(SalvageTest, OldCopyRestoresNoDeletedTenant) {
   add_copy(1, following, 3, 1500, all_keys);
   add_copy(7, stranded, 3, 50, all_keys);
-  survey[7].description.tenants = {make_tenant_id(64)};
+  inventory[7].description.tenants = {make_tenant_id(64)};
   apply_salvage();
   EXPECT_EQ(metadata.get_tenant_names().size(), 0);
 }
@@ -317,7 +317,7 @@ TEST_F(SalvageTest, AbandonedCopyRestoresNoDeletedTenant) {
   const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
   history = {{{10, 0}, restore, forced}, forced.start_version, forced};
   add_copy(1, stranded, 3, 150, all_keys);
-  std::vector<TenantId>& known_tenants = survey[1].description.tenants;
+  std::vector<TenantId>& known_tenants = inventory[1].description.tenants;
   known_tenants = {make_tenant_id(67)};
   for (const uint64_t number : {64, 65, 66}) {
     known_tenants.push_back(make_tenant_id(number));
@@ -339,8 +339,8 @@ TEST_F(SalvageTest, NewestSharedTenantStaysDeletedAfterALaterCreation) {
   add_copy(1, stranded, 3, 150, all_keys);
   const TenantId deleted_id = make_tenant_id(64);
   const TenantId abandoned_id = make_tenant_id(65);
-  survey[1].description.tenants = {deleted_id, abandoned_id};
-  std::ranges::sort(survey[1].description.tenants);
+  inventory[1].description.tenants = {deleted_id, abandoned_id};
+  std::ranges::sort(inventory[1].description.tenants);
   apply_changes({PutTenant{{.id = deleted_id, .name = "deleted"}}}, 30);
   apply_changes({PutTenant{{.id = make_tenant_id(restore.start_version), .name = "later"}},
                  RemoveTenant{deleted_id}},
@@ -373,11 +373,11 @@ TEST_F(SalvageTest, AbandonedCopyWithoutTheLastSharedTenantRestoresNoDeletedTena
   apply_changes({PutTenant{{.id = later_id, .name = "later"}}, RemoveTenant{deleted_id}},
                 restore.start_version + 1);
   add_copy(1, stranded, 3, 150, all_keys);
-  survey[1].description.tenants = {deleted_id, abandoned_id};
-  std::ranges::sort(survey[1].description.tenants);
+  inventory[1].description.tenants = {deleted_id, abandoned_id};
+  std::ranges::sort(inventory[1].description.tenants);
   // Only the abandoned history has had a recovery at version 120.
   for (const Version timeline : {10, 120}) {
-    survey[1].description.point.timeline = timeline;
+    inventory[1].description.point.timeline = timeline;
     EXPECT_EQ(describe_losses(get_sources(), find_losses(get_sources()), {}).at(0).added_tenants,
               std::vector<Bytes>{make_recovered_name(abandoned_id)});
   }
@@ -387,7 +387,7 @@ TEST_F(SalvageTest, AbandonedCopyWithoutTheLastSharedTenantRestoresNoDeletedTena
 }
 
 // Only the abandoned history has created both tenants. The later one has its rows on team 3.
-TEST_F(SalvageTest, AcceptingOneAbandonedCopyKeepsTheTenantsOfADeferredTeam) {
+TEST_F(SalvageTest, AcceptingOneAbandonedCopyKeepsTheTenantsOfABlockedTeam) {
   const Timeline restore{2 * kUnprovenJump, 100};
   const Timeline forced{64 * kUnprovenJump, restore.start_version + 100};
   history = {{{10, 0}, restore, forced}, forced.start_version, forced};
@@ -398,9 +398,9 @@ TEST_F(SalvageTest, AcceptingOneAbandonedCopyKeepsTheTenantsOfADeferredTeam) {
                  AssignShard{deferred_keys, {4}}},
                 60);
   add_copy(1, stranded, 3, 150, {"", deferred_keys.begin});
-  survey[1].description.ranges.push_back({{deferred_keys.end, all_keys.end}, true, true});
+  inventory[1].description.ranges.push_back({{deferred_keys.end, all_keys.end}, true, true});
   add_copy(7, stranded, 4, 150, deferred_keys);
-  for (auto& [node, copy] : survey) {
+  for (auto& [node, copy] : inventory) {
     copy.description.tenants = {std::min(earlier_id, later_id), std::max(earlier_id, later_id)};
   }
   apply_salvage({get_loss_id(3)});
@@ -408,9 +408,9 @@ TEST_F(SalvageTest, AcceptingOneAbandonedCopyKeepsTheTenantsOfADeferredTeam) {
 
   const Timeline next_forced{128 * kUnprovenJump, forced.start_version + 100};
   history = {{{10, 0}, restore, forced, next_forced}, next_forced.start_version, next_forced};
-  survey[1].description.state = following;
-  survey[1].description.team = kNextTeam;
-  survey[1].description.point = {next_forced.start_version, next_forced.start_version};
+  inventory[1].description.state = following;
+  inventory[1].description.team = kNextTeam;
+  inventory[1].description.point = {next_forced.start_version, next_forced.start_version};
   apply_salvage({get_loss_id(4)});
   EXPECT_EQ(get_first_holder(deferred_keys.begin), 7);
   EXPECT_NE(metadata.find_tenant(earlier_id), nullptr);
@@ -439,7 +439,7 @@ TEST_F(SwappedShardSalvage, KeepsTheFormerOwnerIfBothTeamsFollowTheirStreams) {
   EXPECT_EQ(metadata.get_shards().find("a").value, swapped_shard);
 }
 
-TEST_F(SwappedShardSalvage, KeepsTheFormerOwnerIfTheOwnerIsDeferred) {
+TEST_F(SwappedShardSalvage, KeepsTheFormerOwnerIfTheOwnerIsBlocked) {
   ASSERT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{});
   EXPECT_EQ(apply_salvage(), std::vector<KeyRange>{other_keys});
   EXPECT_EQ(metadata.get_shards().find("a").value, swapped_shard);
@@ -454,7 +454,7 @@ TEST_F(SwappedShardSalvage, FormerOwnerSeedsTheRangeIfTheOwnerIsAbandoned) {
 }
 
 TEST_F(SwappedShardSalvage, StrandsAnIncompleteOrOlderOrContradictingFormerOwner) {
-  survey[1].description.ranges[0].is_complete = false;
+  inventory[1].description.ranges[0].is_complete = false;
   EXPECT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{1});
   add_copy(1, following, 3, 1500, all_keys);
   EXPECT_EQ(find_copies_to_strand(get_sources(), {4}), std::set<NodeId>{1});
@@ -479,9 +479,9 @@ TEST_F(SalvageTest, AbandonedCopyWithAnUnknownForkRestoresNoDeletedTenant) {
                  RemoveTenant{deleted_id}},
                 restore.start_version + 1);
   add_copy(1, stranded, 3, 4 * kUnprovenJump, all_keys);
-  survey[1].description.point.timeline = 4 * kUnprovenJump;
-  survey[1].description.branch_version = 4 * kUnprovenJump;
-  survey[1].description.tenants = {deleted_id};
+  inventory[1].description.point.timeline = 4 * kUnprovenJump;
+  inventory[1].description.branch_version = 4 * kUnprovenJump;
+  inventory[1].description.tenants = {deleted_id};
   EXPECT_EQ(describe_losses(get_sources(), find_losses(get_sources()), {}).at(0).added_tenants,
             std::vector<Bytes>{});
   apply_salvage({get_loss_id(3)});
@@ -500,8 +500,8 @@ TEST_F(SalvageTest, StepTakesFarLessTimeThanAnnouncingAllTenantsToAllTeams) {
   for (TeamId id = 4; id < 84; ++id) {
     apply_changes({PutTeam{{.id = id, .members = {{.node = {id}}}}}}, 30);
     add_copy(id, following, id, 1500, all_keys);
-    survey[id].description.ranges.clear();
-    survey[id].description.tenants = list_sorted_tenant_ids(metadata);
+    inventory[id].description.ranges.clear();
+    inventory[id].description.tenants = list_sorted_tenant_ids(metadata);
   }
   const std::clock_t step_start_time = std::clock();
   const std::vector<LossReport> reports =
@@ -517,13 +517,14 @@ TEST_F(SalvageTest, NoVersionAnnouncesAllTenantsToAllTeams) {
   for (TeamId id = 4; id < 3 + kTeamCount; ++id) {
     apply_changes({PutTeam{{.id = id, .members = {{.node = {id}}}}}}, 30);
     add_copy(id, following, id, 1500, all_keys);
-    survey[id].description.ranges.clear();
+    inventory[id].description.ranges.clear();
   }
   add_copy(1, stranded, 3, 150, all_keys);
   std::set<TenantId> tenants;
   for (uint64_t index = 0; index < kTenantCount; ++index)
     tenants.insert(make_tenant_id(64 + index));
-  for (auto& [node, copy] : survey) copy.description.tenants.assign(tenants.begin(), tenants.end());
+  for (auto& [node, copy] : inventory)
+    copy.description.tenants.assign(tenants.begin(), tenants.end());
   apply_salvage();
   EXPECT_EQ(metadata.get_tenant_names().size(), kTenantCount);
   EXPECT_LE(max_streamed_id_count, 100'000);
@@ -533,9 +534,9 @@ TEST_F(SalvageTest, TeamWithoutShardsStaysUnannounced) {
   apply_changes({PutTenant{{.id = make_tenant_id(64), .name = "shop"}}}, 30);
   apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}}, .unannounced_name = Bytes()}}}, 40);
   add_copy(1, following, 3, 1500, all_keys);
-  survey[1].description.tenants = {make_tenant_id(64)};
+  inventory[1].description.tenants = {make_tenant_id(64)};
   add_copy(7, following, 4, 1500, all_keys);
-  survey[7].description.ranges.clear();
+  inventory[7].description.ranges.clear();
   apply_salvage();
   EXPECT_EQ(max_streamed_id_count, 0);
   EXPECT_EQ(metadata.find_team(4)->unannounced_name, Bytes());
@@ -559,22 +560,22 @@ class FormerCopyChoice : public SalvageTest {
 
   // The id of the copy equals `version`.
   void add_former_copy(NodeId node, Version version, const KeyRange& range) {
-    survey[node].former_copies.push_back(
+    inventory[node].former_copies.push_back(
         {static_cast<uint64_t>(version), {stranded, 3, {10, version}, {{range, true, true}}}});
   }
 
   std::set<NodeId> choose_nodes() {
-    choose_former_copies(metadata, cluster_state, survey);
+    choose_former_copies(metadata, cluster_state, inventory);
     std::set<NodeId> nodes;
-    for (const auto& [node, copy] : survey) {
+    for (const auto& [node, copy] : inventory) {
       if (copy.former_copy_id.has_value()) nodes.insert(node);
     }
     return nodes;
   }
 
-  bool is_deferred_despite_acceptance(TeamId team) const {
+  bool is_blocked_despite_acceptance(TeamId team) const {
     const SalvageSources sources = get_sources();
-    return find_deferred_teams(sources, find_losses(sources), {get_loss_id(team)}).contains(team);
+    return find_blocked_teams(sources, find_losses(sources), {get_loss_id(team)}).contains(team);
   }
 
   const KeyRange low_keys{"", "m1"};
@@ -631,18 +632,18 @@ TEST_F(FormerCopyChoice, WaitsForASpareIfItsNodeHasTheOnlyCopyBeyondTheLogs) {
   add_copy(7, stranded, 4, 150, high_keys);
   add_former_copy(7, 60, low_keys);
   EXPECT_TRUE(choose_nodes().empty());
-  EXPECT_TRUE(is_deferred_despite_acceptance(3));
+  EXPECT_TRUE(is_blocked_despite_acceptance(3));
 
-  survey[9] = {{.node = {9}}};
+  inventory[9] = {{.node = {9}}};
   add_former_copy(9, 60, low_keys);
   EXPECT_EQ(choose_nodes(), std::set<NodeId>{9});
-  EXPECT_FALSE(is_deferred_despite_acceptance(3));
+  EXPECT_FALSE(is_blocked_despite_acceptance(3));
 }
 
 TEST_F(FormerCopyChoice, PartOfAnOutcomeBucketDefersNoTeam) {
   add_former_copy(7, 60, {"", make_absolute_key(make_tenant_id(2), "a")});
   EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
-  EXPECT_FALSE(is_deferred_despite_acceptance(3));
+  EXPECT_FALSE(is_blocked_despite_acceptance(3));
 }
 
 // The first salvage removes node 7 from team 4 before that node has verified its former copy.
@@ -651,24 +652,24 @@ TEST_F(FormerCopyChoice, SecondCopyWaitsForAReplicaAfterTheFirstFailsItsVerifica
   apply_changes({PutTeam{{.id = 4, .members = {{.node = {7}}, {.node = {8}}, {.node = {9}}}}}}, 40);
   add_copy(9, following, 4, 1500, high_keys);
   add_former_copy(8, 50, low_keys);
-  const CopySurvey survey_without_damaged_copy = survey;
+  const CopyInventory inventory_without_damaged_copy = inventory;
   ASSERT_EQ(choose_nodes(), std::set<NodeId>{8});
 
-  survey = survey_without_damaged_copy;
+  inventory = inventory_without_damaged_copy;
   add_former_copy(7, 60, low_keys);
   ASSERT_EQ(choose_nodes(), std::set<NodeId>{7});
   apply_salvage({get_loss_id(3)});
 
   // After the failed verification, node 7 offers no former copy. If it has left team 4, its own
   // copy is stranded, and older than those of the members.
-  survey = survey_without_damaged_copy;
+  inventory = inventory_without_damaged_copy;
   if (metadata.find_team_of_node(7)->id != 4) add_copy(7, stranded, 4, 90, high_keys);
   EXPECT_TRUE(choose_nodes().empty());
-  EXPECT_TRUE(is_deferred_despite_acceptance(kNextTeam));
+  EXPECT_TRUE(is_blocked_despite_acceptance(kNextTeam));
 
   add_copy(10, following, 4, 1500, high_keys);
   EXPECT_EQ(choose_nodes(), std::set<NodeId>{8});
-  EXPECT_FALSE(is_deferred_despite_acceptance(kNextTeam));
+  EXPECT_FALSE(is_blocked_despite_acceptance(kNextTeam));
 }
 
 TEST_F(FormerCopyChoice, KeepsTheOnlyCopyThatFollowsATeam) {
@@ -682,9 +683,9 @@ TEST_F(FormerCopyChoice, DefersATeamWhoseBestCopyIsOlder) {
   add_former_copy(7, 60, low_keys);
   add_copy(1, stranded, 3, 40, low_keys);
   EXPECT_TRUE(choose_nodes().empty());
-  EXPECT_TRUE(is_deferred_despite_acceptance(3));
+  EXPECT_TRUE(is_blocked_despite_acceptance(3));
   add_copy(1, stranded, 3, 60, low_keys);
-  EXPECT_FALSE(is_deferred_despite_acceptance(3));
+  EXPECT_FALSE(is_blocked_despite_acceptance(3));
 }
 
 TEST_F(FormerCopyChoice, SuppliesOnlyRangesForWhichNoOtherCopyIsAsNew) {
@@ -703,12 +704,12 @@ TEST_F(FormerCopyChoice, SuppliesOnlyRangesForWhichNoOtherCopyIsAsNew) {
 TEST_F(FormerCopyChoice, DisplacesACopyWhoseMovedRowsATeammateHasToo) {
   const KeyRange moved_keys{"", "g1"};
   for (const NodeId node : {7, 8})
-    survey[node].description.ranges.push_back({moved_keys, false, true, 71});
+    inventory[node].description.ranges.push_back({moved_keys, false, true, 71});
   add_former_copy(8, 60, low_keys);
   const StreamScans scans{{3, {60, 100}}};
   const RowContinuations continuations =
-      predict_best_sources(metadata, cluster_state, scans, survey);
-  EXPECT_EQ(survey[8].former_copy_id, 60);
+      predict_best_sources(metadata, cluster_state, scans, inventory);
+  EXPECT_EQ(inventory[8].former_copy_id, 60);
   EXPECT_EQ(continuations.size(), 2);
   EXPECT_TRUE(find_losses(get_sources()).empty());
 }
@@ -718,7 +719,7 @@ TEST_F(FormerCopyChoice, RestoresNoDeletedTenant) {
   apply_changes({PutTenant{{.id = tenant, .name = "deleted"}}}, 40);
   apply_changes({RemoveTenant{tenant}}, 70);
   add_former_copy(7, 60, low_keys);
-  survey[7].former_copies[0].description.tenants = {tenant};
+  inventory[7].former_copies[0].description.tenants = {tenant};
   EXPECT_EQ(choose_nodes(), std::set<NodeId>{7});
   apply_salvage({get_loss_id(3)});
   EXPECT_EQ(metadata.find_tenant(tenant), nullptr);

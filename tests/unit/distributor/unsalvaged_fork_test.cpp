@@ -21,24 +21,24 @@ class UnsalvagedForkTest : public testing::Test {
 
   CopyDescription& add_copy(NodeId node, HistoryPoint point) {
     const KeyRange all_keys{"", Bytes(kAbsoluteKeyEnd)};
-    survey[node] = {{.node = {node}},
-                    {CopyDescription::State::stranded, 3, point, {{all_keys, true, true}}}};
-    return survey[node].description;
+    inventory[node] = {{.node = {node}},
+                       {CopyDescription::State::stranded, 3, point, {{all_keys, true, true}}}};
+    return inventory[node].description;
   }
 
-  SalvageSources get_sources() const { return {metadata, state, survey}; }
+  SalvageSources get_sources() const { return {metadata, state, inventory}; }
   RangeSource find_source() const { return get_sources().find_sources(true).find("key").value; }
 
   Metadata metadata = make_reset_snapshot(kFirstStart, kSecondStart).metadata;
   ClusterState state{.configuration = {.replica_count = 1}};
-  CopySurvey survey;
+  CopyInventory inventory;
 };
 
 TEST_F(UnsalvagedForkTest, PrefersTheRowsThatTheFollowerLacks) {
   EXPECT_EQ(find_source(), (RangeSource{{170, true}, 2}));
   EXPECT_EQ(get_sources().count_missing_versions(100), 70);
-  EXPECT_FALSE(get_sources().may_be_abandoned(survey[1].description));
-  EXPECT_TRUE(get_sources().may_be_abandoned(survey[2].description));
+  EXPECT_FALSE(get_sources().may_be_abandoned(inventory[1].description));
+  EXPECT_TRUE(get_sources().may_be_abandoned(inventory[2].description));
 }
 
 TEST_F(UnsalvagedForkTest, PrefersThoseRowsIfTheRegisterLacksTheFirstRecovery) {
@@ -50,14 +50,14 @@ TEST_F(UnsalvagedForkTest, PrefersThoseRowsIfTheRegisterLacksTheFirstRecovery) {
 }
 
 TEST_F(UnsalvagedForkTest, ListsTheRangesOfTheFollowerAsALoss) {
-  survey.erase(2);
+  inventory.erase(2);
   EXPECT_EQ(find_losses(get_sources()).size(), 1);
 }
 
 TEST_F(UnsalvagedForkTest, AbandonsTheCutOffCopyIfAnotherHasPassedTheSalvage) {
   add_copy(3, {kFirstStart, kFirstStart + 60});
   EXPECT_EQ(find_source().node, 3);
-  EXPECT_EQ(get_sources().get_row_version(survey[2].description), (RowVersion{100, false, 170}));
+  EXPECT_EQ(get_sources().get_row_version(inventory[2].description), (RowVersion{100, false, 170}));
 }
 
 }  // namespace

@@ -203,13 +203,13 @@ std::optional<std::multimap<uint32_t, BytesView>> split_fields(BytesView message
 // Released fields that no client and no stored record needs. A pinned sample may still have them.
 struct RemovedFields {
   std::vector<LossId> accepted_losses;
-  bool must_check_forecast = false;
+  bool must_check_dry_run = false;
   History published_history_of_vote;
   std::vector<Version> rejected_timelines;
   History published_history;
   std::vector<Address> conflicting_nodes;
   CIRRUS_FIELDS((4, published_history_of_vote), (5, rejected_timelines), (9, published_history),
-                (14, conflicting_nodes), (24, accepted_losses), (47, must_check_forecast));
+                (14, conflicting_nodes), (24, accepted_losses), (47, must_check_dry_run));
 };
 // Clients of 0.3.0 find the same loss in their view.
 struct RemovedReadVersionFields {

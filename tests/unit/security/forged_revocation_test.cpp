@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/revocation_tally.h"
+#include "cluster/revocation_counter.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
 #include "protocol/revocation_messages.h"
@@ -156,38 +156,38 @@ TEST_P(ForgedRevocation, ClientWaitsForAMajorityAndRecordsOnlyTheTrueList) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ForgedRevocation, testing::Values(1, 2, 3));
 
 // The server on port `n` has the credential with id `n`.
-class RevocationTallyTest : public testing::Test {
+class RevocationCounterTest : public testing::Test {
  protected:
   void record_list(uint16_t port, std::vector<uint64_t> ids) {
-    tally_.record_list({"host", port}, {.id = port, .serial_id = port}, std::move(ids));
+    counter_.record_list({"host", port}, {.id = port, .serial_id = port}, std::move(ids));
   }
 
   std::vector<uint64_t> resolve_lists() {
-    tally_.resolve_lists({{"host", 1}, {"host", 2}, {"host", 3}});
-    return tally_.get_confirmed_ids();
+    counter_.resolve_lists({{"host", 1}, {"host", 2}, {"host", 3}});
+    return counter_.get_confirmed_ids();
   }
 
-  RevocationTally tally_;
+  RevocationCounter counter_;
 };
 
-TEST_F(RevocationTallyTest, SourceThatListsItselfRevokesNoOther) {
+TEST_F(RevocationCounterTest, SourceThatListsItselfRevokesNoOther) {
   record_list(1, {1, 2, 100});
   EXPECT_EQ(resolve_lists(), std::vector<uint64_t>{1});
   record_list(1, {100});
-  EXPECT_EQ(tally_.list_refused_ids(), std::vector<uint64_t>{1});
+  EXPECT_EQ(counter_.list_refused_ids(), std::vector<uint64_t>{1});
 }
 
-TEST_F(RevocationTallyTest, UndisputedSourceEndsADispute) {
+TEST_F(RevocationCounterTest, UndisputedSourceEndsADispute) {
   record_list(1, {2, 100});
   record_list(2, {1, 200});
   EXPECT_TRUE(resolve_lists().empty());
-  EXPECT_EQ(tally_.list_refused_ids(), (std::vector<uint64_t>{1, 2, 100, 200}));
+  EXPECT_EQ(counter_.list_refused_ids(), (std::vector<uint64_t>{1, 2, 100, 200}));
   record_list(4, {1});
   EXPECT_EQ(resolve_lists(), (std::vector<uint64_t>{1, 200}));
-  EXPECT_FALSE(tally_.has_pending_lists());
+  EXPECT_FALSE(counter_.has_pending_lists());
 }
 
-TEST_F(RevocationTallyTest, OnlyCoordinatorsFormAMajority) {
+TEST_F(RevocationCounterTest, OnlyCoordinatorsFormAMajority) {
   record_list(1, {2, 4, 5});
   for (const uint16_t port : {2, 4, 5}) record_list(port, {1});
   EXPECT_TRUE(resolve_lists().empty());

@@ -280,8 +280,8 @@ class LastFormerCopy : public CheckpointFixture {
   }
 };
 
-// The teammates may fail before they answer the same survey, so their copies are no substitute.
-TEST_F(LastFormerCopy, DoesNotHideTheOpenCopyFromASurvey) {
+// The teammates may fail before they answer the same inventory, so their copies are no substitute.
+TEST_F(LastFormerCopy, DoesNotHideTheOpenCopyFromAnInventory) {
   ASSERT_TRUE(has_quarantine());
   const CopyDescription copy = describe_copy();
   EXPECT_EQ(copy.team, kOtherTeam);

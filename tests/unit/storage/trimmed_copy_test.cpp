@@ -33,7 +33,7 @@ class TrimmedCopy : public StorageFixture {
     nodes_[0].views->update(view);
   }
 
-  CopyDescription survey_copy() {
+  CopyDescription inspect_copy() {
     return *call(0, DescribeCopyRequest{.forced_version = get_forced_version()});
   }
 };
@@ -47,22 +47,22 @@ TEST_F(TrimmedCopy, ContinuesOnceALogServesItsPosition) {
 
 TEST_F(TrimmedCopy, ReadsTheLogsBeforeASalvageUsesIt) {
   const Version committed_version = log_.get_version();
-  EXPECT_EQ(survey_copy().state, changing);
+  EXPECT_EQ(inspect_copy().state, changing);
   restore_trimmed_versions();
   publish_forced_recovery();
   world_.run_for(5s);
-  const CopyDescription copy = survey_copy();
+  const CopyDescription copy = inspect_copy();
   EXPECT_EQ(copy.state, following);
   EXPECT_GE(copy.point.version, committed_version);
 }
 
-TEST_F(TrimmedCopy, StaysUnchangedOnceASalvageHasSurveyedIt) {
+TEST_F(TrimmedCopy, StaysUnchangedOnceASalvageHasInspectedIt) {
   publish_forced_recovery();
   world_.run_for(5s);
-  EXPECT_EQ(survey_copy().state, stranded);
+  EXPECT_EQ(inspect_copy().state, stranded);
   restore_trimmed_versions();
   world_.run_for(20s);
-  EXPECT_EQ(survey_copy().state, stranded);
+  EXPECT_EQ(inspect_copy().state, stranded);
 }
 
 TEST_F(TrimmedCopy, OfAFormerMemberReadsTheLogsBeforeALossyRecoveryUsesIt) {
@@ -74,7 +74,7 @@ TEST_F(TrimmedCopy, OfAFormerMemberReadsTheLogsBeforeALossyRecoveryUsesIt) {
   restore_trimmed_versions();
   publish_forced_recovery();
   world_.run_for(5s);
-  EXPECT_GE(survey_copy().point.version, committed_version);
+  EXPECT_GE(inspect_copy().point.version, committed_version);
 }
 
 using CopyInventory = StorageFixture;

@@ -290,7 +290,7 @@ Task<Status> persist_copies(ControllerContext context, Version newest_version) {
                                     .kept_point = {timeline, newest_version}};
   const Instant deadline = context.runtime.get_time() + context.options.phase_timeout;
   while (true) {
-    CopySurvey copies = list_storage_nodes(context.registry);
+    CopyInventory copies = list_storage_nodes(context.registry);
     const Status status = co_await fetch_copy_descriptions(context.transport, copies, request);
     CIRRUS_CO_RETURN_IF_ERROR(status);
     const auto copy = std::ranges::find_if(copies, [](const auto& entry) {

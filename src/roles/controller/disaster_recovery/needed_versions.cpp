@@ -29,7 +29,7 @@ Version find_oldest_team_version(const NodeRegistry& registry, Version begin_ver
 }
 
 // Snapshots from before and after a move can lack a range, although both of its teams are current.
-Version find_oldest_range_version(const CopySurvey& copies, const History& history,
+Version find_oldest_range_version(const CopyInventory& copies, const History& history,
                                   Version begin_version) {
   RangeMap<bool> current_ranges(kAbsoluteKeyEnd);
   std::vector<std::pair<KeyRange, Version>> old_rows;
@@ -76,7 +76,7 @@ bool may_need_retired_logs(const NodeRegistry& registry, const ClusterState& sta
 Task<Version> find_oldest_needed_version(const ControllerContext& context,
                                          const ClusterState& state) {
   const Version begin_version = state.generations.front().begin_version;
-  CopySurvey copies = list_storage_nodes(context.registry);
+  CopyInventory copies = list_storage_nodes(context.registry);
   // A plan waits for a node that does not answer, and any other recovery treats it as absent.
   static_cast<void>(co_await fetch_copy_descriptions(context.transport, copies, {}));
   static_cast<void>(co_await fetch_former_copies(context.transport, copies));

@@ -11,8 +11,8 @@ inline bool is_running(const NodeRegistry& registry, NodeId node) {
 }
 
 // Returns the running ones, without descriptions.
-inline CopySurvey list_storage_nodes(const NodeRegistry& registry) {
-  CopySurvey copies;
+inline CopyInventory list_storage_nodes(const NodeRegistry& registry) {
+  CopyInventory copies;
   for (const auto& [id, record] : registry.get_records()) {
     if (record.report.storage.has_value() && is_running(registry, id))
       copies[id] = {.holder = {.node = record.report.node},

@@ -36,7 +36,7 @@ class FaultDetector {
 
   // Restarts the commit stall timeout if the disks of all replicas of a log group hang. A recovery
   // would have to wait for the same writes. It also does so while a log awaits disk space, which
-  // only this generation's trims free; the placement review moves that log if another node has
+  // only this generation's trims free; the placement reconciler moves that log if another node has
   // room.
   void discount_disk_wait();
 

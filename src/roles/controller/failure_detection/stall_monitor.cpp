@@ -36,7 +36,7 @@ StallMonitor::StallMonitor(const ControllerContext& context)
   timeout_.adopt_timeout(view->failure_timeout, context.registry.get_clock());
   // The lease of such a controller follows the timeout, so its expiry was a verdict too.
   if (view->colocated_node.has_value()) {
-    tasks_.spawn(review_verdict({{NodeInfo{.address = view->controller}, {}}}));
+    tasks_.spawn(verify_verdict({{NodeInfo{.address = view->controller}, {}}}));
   }
 }
 
@@ -64,7 +64,7 @@ Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
       CIRRUS_PROBE("a link check explains a stall");
       deferral_start_time_ = context_.runtime.get_time() + kLateProbeDeferral;
       count_late_probes([](const LateProbe& /*probe*/) { return true; });
-      tasks_.spawn(review_verdict(std::move(links)));
+      tasks_.spawn(verify_verdict(std::move(links)));
       co_return check;
     }
     do {
@@ -131,7 +131,7 @@ bool StallMonitor::has_pause_ended(const LinkCheck& check, Instant start_time,
 }
 
 // Without this backoff, a stall that a request causes would end every generation that retries it.
-Task<> StallMonitor::review_verdict(NeededLinks links) {
+Task<> StallMonitor::verify_verdict(NeededLinks links) {
   const Duration remaining_time = context_.options.max_failure_timeout - get_timeout();
   const LinkCheck check = co_await check_links(context_.transport, links, remaining_time);
   if (!check.blamed_nodes.empty()) co_return;

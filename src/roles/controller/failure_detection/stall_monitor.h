@@ -37,7 +37,7 @@ class StallMonitor {
   void record_round_trip(const NodeInfo& node, Duration round_trip);
   void count_late_probes(absl::FunctionRef<bool(const LateProbe&)> is_due);
   bool has_pause_ended(const LinkCheck& check, Instant start_time, Duration ping_timeout) const;
-  Task<> review_verdict(NeededLinks links);
+  Task<> verify_verdict(NeededLinks links);
 
   Duration get_probe_interval() const;
   Duration get_ping_timeout(const ProgressByNode& progress) const;

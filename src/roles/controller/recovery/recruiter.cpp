@@ -27,11 +27,12 @@ void penalize_previous_controller(const ControllerContext& context) {
 bool has_nodes_of_last_view(const ControllerContext& context) {
   const std::shared_ptr<const ClusterView>& view = context.views.get();
   if (view == nullptr) return false;
-  return std::ranges::all_of(list_duties(*view), [&](const NodeDuty& duty) {
+  return std::ranges::all_of(list_role_assignments(*view), [&](const RoleAssignment& assignment) {
     const bool may_have_failed =
-        duty.node.address == view->controller ||
-        (view->colocated_node.has_value() && duty.node.zone == view->colocated_node->zone);
-    return !duty.is_current || may_have_failed || context.registry.is_alive(duty.node.id);
+        assignment.node.address == view->controller ||
+        (view->colocated_node.has_value() && assignment.node.zone == view->colocated_node->zone);
+    return !assignment.is_current || may_have_failed ||
+           context.registry.is_alive(assignment.node.id);
   });
 }
 

@@ -41,14 +41,14 @@ bool has_value_in_range(const RangeMap<Value>& map, const KeyRange& range, auto 
 
 class SalvagePlanner {
  public:
-  SalvagePlanner(const SalvageSources& sources, const std::set<TeamId>& deferred_teams,
+  SalvagePlanner(const SalvageSources& sources, const std::set<TeamId>& blocked_teams,
                  TeamId next_team_id)
       : sources_(sources),
         metadata_(sources.get_metadata()),
-        survey_(sources.get_survey()),
+        inventory_(sources.get_inventory()),
         next_team_id_(next_team_id),
-        deferred_nodes_(sources.find_nodes_of_teams(deferred_teams)),
-        abandoned_teams_(find_teams_to_abandon(sources, deferred_teams)) {}
+        deferred_nodes_(sources.find_nodes_of_teams(blocked_teams)),
+        abandoned_teams_(find_teams_to_abandon(sources, blocked_teams)) {}
 
   std::optional<Changes> plan() {
     const RangeMap<RangeSource> sources = sources_.find_sources(false);
@@ -93,21 +93,21 @@ class SalvagePlanner {
   void correct_tenants(TeamId lost_range_owner) {
     std::map<TeamId, NodeId> holders;
     for (const auto& [node, team] : seeded_teams_) holders[team] = node;
-    for (const auto& [node, copy] : survey_) {
+    for (const auto& [node, copy] : inventory_) {
       const TeamId team = copy.description.team;
       if (copy.description.state == following && !stays_unannounced(team, lost_range_owner))
         holders[team] = node;
     }
     const std::vector<TenantId> tenants = list_sorted_tenant_ids(metadata_);
     for (const auto& [team, node] : holders) {
-      add_tenant_corrections(tenants, team, survey_.at(node).description.tenants,
+      add_tenant_corrections(tenants, team, inventory_.at(node).description.tenants,
                              salvage_.controls);
     }
   }
 
   // The copies of an abandoned team are quarantined, so those of a lost shard map count too.
   void list_abandoned_teams() {
-    for (const auto& [node, copy] : survey_) {
+    for (const auto& [node, copy] : inventory_) {
       if (copy.description.state == stranded && metadata_.get_teams().empty()) {
         abandoned_teams_.insert(copy.description.team);
       }
@@ -138,7 +138,7 @@ class SalvagePlanner {
   TeamId seed_team(NodeId node) {
     const auto [entry, is_new] = seeded_teams_.emplace(node, next_team_id_);
     if (is_new) {
-      const SurveyedCopy& copy = survey_.at(node);
+      const InventoriedCopy& copy = inventory_.at(node);
       Team team{.id = next_team_id_++,
                 .members = {copy.holder},
                 .unannounced_name = Bytes(),
@@ -168,7 +168,7 @@ class SalvagePlanner {
   }
 
   void add_seed_controls(NodeId node, TeamId team) {
-    for (const HeldRange& held : survey_.at(node).description.ranges) {
+    for (const HeldRange& held : inventory_.at(node).description.ranges) {
       for (const auto source : used_sources_.find_intersecting(held.range.begin, held.range.end)) {
         const TeamControl::Kind kind = source.value.node == node ? restore_range : drop_range;
         salvage_.controls.push_back({team, {kind, source.get_range().intersect(held.range)}});
@@ -179,7 +179,7 @@ class SalvagePlanner {
   TeamId choose_team_for_lost_ranges() {
     if (!seeded_teams_.empty()) return seeded_teams_.begin()->second;
     for (const CopyDescription::State state : {following, absent, stranded}) {
-      for (const auto& [node, copy] : survey_) {
+      for (const auto& [node, copy] : inventory_) {
         if (copy.description.state != state || deferred_nodes_.contains(node)) continue;
         if (state == following) return copy.description.team;
         if (state == stranded || !copy.is_drained) return seed_team(node);
@@ -197,7 +197,7 @@ class SalvagePlanner {
 
   const SalvageSources& sources_;
   const Metadata& metadata_;
-  const CopySurvey& survey_;
+  const CopyInventory& inventory_;
   TeamId next_team_id_;
   std::set<NodeId> deferred_nodes_;
   std::set<TeamId> abandoned_teams_;
@@ -211,13 +211,13 @@ class SalvagePlanner {
 }  // namespace
 
 std::set<TeamId> find_teams_to_abandon(const SalvageSources& sources,
-                                       const std::set<TeamId>& deferred_teams) {
-  const CopySurvey& survey = sources.get_survey();
+                                       const std::set<TeamId>& blocked_teams) {
+  const CopyInventory& inventory = sources.get_inventory();
   std::set<TeamId> teams;
   for (const auto& [id, team] : sources.get_metadata().get_teams()) {
-    if (!deferred_teams.contains(id)) teams.insert(id);
+    if (!blocked_teams.contains(id)) teams.insert(id);
   }
-  for (const auto& [node, copy] : survey) {
+  for (const auto& [node, copy] : inventory) {
     const CopyDescription& description = copy.description;
     if (description.state == following || description.state == changing) {
       teams.erase(description.team);
@@ -227,14 +227,14 @@ std::set<TeamId> find_teams_to_abandon(const SalvageSources& sources,
 }
 
 std::set<NodeId> find_copies_to_strand(const SalvageSources& sources,
-                                       const std::set<TeamId>& deferred_teams) {
+                                       const std::set<TeamId>& blocked_teams) {
   const Metadata& metadata = sources.get_metadata();
-  const std::set<TeamId> abandoned_teams = find_teams_to_abandon(sources, deferred_teams);
+  const std::set<TeamId> abandoned_teams = find_teams_to_abandon(sources, blocked_teams);
   const auto is_abandoned = [&](const Shard& s) { return abandoned_teams.contains(s.owner); };
   std::set<NodeId> nodes;
-  for (const auto& [node, surveyed] : sources.get_survey()) {
-    const CopyDescription& copy = surveyed.description;
-    if (copy.state != following || deferred_teams.contains(copy.team)) continue;
+  for (const auto& [node, inventoried] : sources.get_inventory()) {
+    const CopyDescription& copy = inventoried.description;
+    if (copy.state != following || blocked_teams.contains(copy.team)) continue;
     const bool is_newest = sources.is_newest(sources.get_row_version(copy));
     const auto needs_salvage = [&](const HeldRange& held) {
       if (held.is_owned && (!held.is_complete || !is_newest)) return true;
@@ -251,8 +251,8 @@ std::set<NodeId> find_copies_to_strand(const SalvageSources& sources,
 }
 
 std::optional<Changes> plan_salvage(const SalvageSources& sources,
-                                    const std::set<TeamId>& deferred_teams, TeamId next_team_id) {
-  return SalvagePlanner(sources, deferred_teams, next_team_id).plan();
+                                    const std::set<TeamId>& blocked_teams, TeamId next_team_id) {
+  return SalvagePlanner(sources, blocked_teams, next_team_id).plan();
 }
 
 }  // namespace cirrus::distributor

@@ -12,19 +12,20 @@ namespace cirrus::distributor {
 namespace {
 
 // The metadata may lack teams that the copies know.
-TeamId choose_first_seed_id(const Metadata& metadata, const CopySurvey& survey, Random& random) {
+TeamId choose_first_seed_id(const Metadata& metadata, const CopyInventory& inventory,
+                            Random& random) {
   TeamId id = metadata.get_next_team_id();
-  for (const auto& [node, copy] : survey) id = std::max(id, copy.description.team);
+  for (const auto& [node, copy] : inventory) id = std::max(id, copy.description.team);
   return skip_team_ids(id, random);
 }
 
 }  // namespace
 
-Salvager::Salvager(RoleContext context, MetadataEditor& editor, const NodeCensus& census,
+Salvager::Salvager(RoleContext context, MetadataEditor& editor, const NodeHealthTable& health_table,
                    Duration timeout)
     : context_(context),
       editor_(editor),
-      census_(census),
+      health_table_(health_table),
       timeout_(timeout),
       deadline_(context.runtime.get_time() + timeout),
       close_deadline_(deadline_) {}
@@ -38,7 +39,7 @@ Result<PlanProgress> Salvager::handle_get_progress(const PlanProgressRequest& /*
 }
 
 Task<> Salvager::run_step(std::vector<NodeStatus> nodes) {
-  if (!census_.have_registrations_settled()) co_return;
+  if (!health_table_.have_registrations_settled()) co_return;
   std::vector<Address> running_nodes;
   for (const NodeStatus& node : nodes) {
     if (!node.is_alive) continue;
@@ -60,20 +61,20 @@ Task<> Salvager::run_step(std::vector<NodeStatus> nodes) {
 
 Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
   using enum CopyDescription::State;
-  survey_.clear();
+  inventory_.clear();
   const Version forced_version = get_state().history.forced_timeline.start_version;
-  for (const NodeReport* report : census_.list_live_nodes()) {
+  for (const NodeReport* report : health_table_.list_live_nodes()) {
     const NodeInfo& node = report->node;
-    survey_[node.id] = {{.node = node, .is_ready = true, .boot_id = report->boot_id},
-                        {changing, report->storage->team},
-                        get_state().configuration.is_drained(node.id)};
-    survey_[node.id].has_quarantined_data = report->quarantined_directory_count > 0;
+    inventory_[node.id] = {{.node = node, .is_ready = true, .boot_id = report->boot_id},
+                           {changing, report->storage->team},
+                           get_state().configuration.is_drained(node.id)};
+    inventory_[node.id].has_quarantined_data = report->quarantined_directory_count > 0;
   }
   // The copy of a node that does not answer stays `changing`.
-  static_cast<void>(co_await fetch_copy_descriptions(context_.transport, survey_,
+  static_cast<void>(co_await fetch_copy_descriptions(context_.transport, inventory_,
                                                      {.forced_version = forced_version},
                                                      std::exchange(nodes_to_strand_, {})));
-  for (auto& [node, copy] : survey_) {
+  for (auto& [node, copy] : inventory_) {
     // A copy that has yet to pass the forced recovery may turn out to be stranded.
     CopyDescription& description = copy.description;
     if (description.state == following && description.point.timeline < forced_version)
@@ -81,12 +82,12 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
   }
   const Metadata& metadata = context_.metadata.get_metadata();
   if (!metadata.is_salvage_pending(get_state().history)) co_return Status();
-  if (may_need_former_copies(SalvageSources(metadata, get_state(), survey_))) {
-    const Status status = co_await fetch_former_copies(context_.transport, survey_);
+  if (may_need_former_copies(SalvageSources(metadata, get_state(), inventory_))) {
+    const Status status = co_await fetch_former_copies(context_.transport, inventory_);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   StreamScanPlan plan =
-      plan_stream_scans(SalvageSources(context_.metadata.get_metadata(), get_state(), survey_));
+      plan_stream_scans(SalvageSources(context_.metadata.get_metadata(), get_state(), inventory_));
   Result<StreamScans> scans =
       co_await scan_streams(context_.transport, context_.views, std::move(plan));
   CIRRUS_CO_RETURN_IF_ERROR(scans);
@@ -99,7 +100,7 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
 // Returns the addresses of their nodes, or an empty string.
 std::string Salvager::describe_changing_copies() const {
   std::string addresses;
-  for (const auto& [node, copy] : survey_) {
+  for (const auto& [node, copy] : inventory_) {
     if (copy.description.state != CopyDescription::State::changing) continue;
     addresses += (addresses.empty() ? "" : ", ") + copy.holder.node.address.to_string();
   }
@@ -108,7 +109,7 @@ std::string Salvager::describe_changing_copies() const {
 
 // Such a copy is writing its last versions to its disk, and may be the newest one.
 bool Salvager::has_changing_copy_beyond_logs() const {
-  return std::ranges::any_of(survey_, [this](const auto& entry) {
+  return std::ranges::any_of(inventory_, [this](const auto& entry) {
     const CopyDescription& copy = entry.second.description;
     return copy.state == CopyDescription::State::changing && copy.point.version > 0 &&
            !get_state().history.contains(copy.point, copy.team);
@@ -116,9 +117,9 @@ bool Salvager::has_changing_copy_beyond_logs() const {
 }
 
 void Salvager::log_accepted_losses(const LossesByTeam& losses,
-                                   const std::set<TeamId>& deferred_teams) {
+                                   const std::set<TeamId>& blocked_teams) {
   for (const auto& [team, loss] : losses) {
-    if (deferred_teams.contains(team)) continue;
+    if (blocked_teams.contains(team)) continue;
     const std::optional<StoredRecoveryPlan>& plan = get_state().recovery_plan;
     CIRRUS_ASSERT(plan.has_value() && std::ranges::count(plan->accepted_losses, loss.id) > 0,
                   "loss {:08x} is not accepted", loss.id);
@@ -136,7 +137,7 @@ std::string Salvager::request_continuations(const RowContinuations& continuation
                                             const std::set<NodeId>& deferred_nodes) {
   std::string addresses;
   for (const auto& [node, message] : continuations) {
-    const SurveyedCopy& copy = survey_.at(node);
+    const InventoriedCopy& copy = inventory_.at(node);
     if (deferred_nodes.contains(node) || copy.description.state != CopyDescription::State::stranded)
       continue;
     const rpc::Endpoint endpoint = copy.holder.node.get_storage_endpoint();
@@ -155,7 +156,7 @@ Changes Salvager::report_wait(std::string waiting_for) {
   return {};
 }
 
-// If the logs are current, a deferred team resumes as soon as one of its copies follows them, so
+// If the logs are current, a blocked team resumes as soon as one of its copies follows them, so
 // the others need not wait. Otherwise such a copy would be older than the rest, and the shard map
 // may be wrong too, so all teams wait.
 Changes Salvager::plan_changes(const Metadata& metadata) {
@@ -163,13 +164,12 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
   if (!metadata.is_salvage_pending(state.history)) return {};
   Runtime& runtime = context_.runtime;
   const RowContinuations continuations =
-      predict_best_sources(metadata, state, stream_scans_, survey_);
-  const SalvageSources sources(metadata, state, survey_);
+      predict_best_sources(metadata, state, stream_scans_, inventory_);
+  const SalvageSources sources(metadata, state, inventory_);
   const LossesByTeam losses = find_losses(sources);
   // A register of disk format 2 has no plan, and so accepts no loss.
   const StoredRecoveryPlan plan = state.recovery_plan.value_or(StoredRecoveryPlan());
-  const std::set<TeamId> deferred_teams =
-      find_deferred_teams(sources, losses, plan.accepted_losses);
+  const std::set<TeamId> blocked_teams = find_blocked_teams(sources, losses, plan.accepted_losses);
 
   const std::string changing_copies = describe_changing_copies();
   if (!changing_copies.empty() &&
@@ -180,26 +180,26 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
                     "pass --without-logs if the logs of an earlier generation are lost",
                     changing_copies));
   }
-  if (!deferred_teams.empty() && !sources.are_logs_current()) {
+  if (!blocked_teams.empty() && !sources.are_logs_current()) {
     CIRRUS_PROBE("a changed source voids an accepted recovery plan");
     progress_ = {"the storage nodes that the plan uses as sources", true};
     return {};
   }
   const auto is_unplanned = [&](const auto& entry) {
-    return deferred_teams.contains(entry.first) &&
+    return blocked_teams.contains(entry.first) &&
            std::ranges::count(plan.blocked_teams, entry.first) == 0;
   };
   if (runtime.get_time() < deadline_ && std::ranges::any_of(losses, is_unplanned)) {
     return report_wait("storage nodes that may be restarting");
   }
-  std::set<NodeId> nodes = find_copies_to_strand(sources, deferred_teams);
+  std::set<NodeId> nodes = find_copies_to_strand(sources, blocked_teams);
   if (!nodes.empty()) {
     nodes_to_strand_ = std::move(nodes);
     close_deadline_ = runtime.get_time() + timeout_;
     return report_wait("copies to close");
   }
   const std::string continuing_nodes =
-      request_continuations(continuations, sources.find_nodes_of_teams(deferred_teams));
+      request_continuations(continuations, sources.find_nodes_of_teams(blocked_teams));
   if (!continuing_nodes.empty()) {
     // A continuation may outlast both timeouts, and its node may restart at any time.
     deadline_ = close_deadline_ = runtime.get_time() + timeout_;
@@ -208,23 +208,23 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
                     continuing_nodes));
   }
 
-  Changes tenant_changes = plan_tenant_step(metadata, select_tenants(sources, deferred_teams),
+  Changes tenant_changes = plan_tenant_step(metadata, select_tenants(sources, blocked_teams),
                                             index_tenants(known_tenants_.tenants));
   if (!tenant_changes.empty()) {
     progress_ = {"the restoration of tenants"};
     return tenant_changes;
   }
   std::optional<Changes> changes = plan_salvage(
-      sources, deferred_teams, choose_first_seed_id(metadata, survey_, runtime.get_random()));
+      sources, blocked_teams, choose_first_seed_id(metadata, inventory_, runtime.get_random()));
   if (!changes.has_value()) return report_wait("a storage node that can own the emptied ranges");
-  log_accepted_losses(losses, deferred_teams);
+  log_accepted_losses(losses, blocked_teams);
   const auto& salvage =
       std::get<Salvage>(*std::ranges::find_if(*changes, [](const MetadataChange& change) {
         return std::holds_alternative<Salvage>(change);
       }));
   runtime.log(Severity::warning, "salvage_planned",
               "{} teams are replaced, {} shards reassigned, {} teams deferred",
-              salvage.abandoned_teams.size(), salvage.shards.size(), deferred_teams.size());
+              salvage.abandoned_teams.size(), salvage.shards.size(), blocked_teams.size());
   return *std::move(changes);
 }
 

@@ -3,7 +3,7 @@
 #include "cluster/disaster_recovery/moved_rows.h"
 #include "cluster/disaster_recovery/salvage_losses.h"
 #include "roles/distributor/metadata_editor.h"
-#include "roles/distributor/node_census.h"
+#include "roles/distributor/node_health_table.h"
 #include "rpc/service.h"
 
 namespace cirrus::distributor {
@@ -15,7 +15,8 @@ namespace cirrus::distributor {
 class Salvager {
  public:
   // With current logs, a team whose copies differ from the plan for `timeout` stays unchanged.
-  Salvager(RoleContext context, MetadataEditor& editor, const NodeCensus& census, Duration timeout);
+  Salvager(RoleContext context, MetadataEditor& editor, const NodeHealthTable& health_table,
+           Duration timeout);
 
   void add_handlers(rpc::Service& service);
 
@@ -29,7 +30,7 @@ class Salvager {
   Task<Status> collect_inventory(std::vector<Address> running_nodes);
   std::string describe_changing_copies() const;
   bool has_changing_copy_beyond_logs() const;
-  void log_accepted_losses(const LossesByTeam& losses, const std::set<TeamId>& deferred_teams);
+  void log_accepted_losses(const LossesByTeam& losses, const std::set<TeamId>& blocked_teams);
   std::string request_continuations(const RowContinuations& continuations,
                                     const std::set<NodeId>& deferred_nodes);
   Changes report_wait(std::string waiting_for);
@@ -37,11 +38,11 @@ class Salvager {
 
   RoleContext context_;
   MetadataEditor& editor_;
-  const NodeCensus& census_;
+  const NodeHealthTable& health_table_;
   Duration timeout_;
   Instant deadline_;
   Instant close_deadline_;  // Of the wait for changing copies. Stranding copies extends it.
-  CopySurvey survey_;
+  CopyInventory inventory_;
   std::set<NodeId> nodes_to_strand_;
   KnownTenants known_tenants_;
   StreamScans stream_scans_;

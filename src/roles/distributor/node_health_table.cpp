@@ -1,4 +1,4 @@
-#include "roles/distributor/node_census.h"
+#include "roles/distributor/node_health_table.h"
 
 #include <algorithm>
 
@@ -13,8 +13,8 @@ constexpr Duration kMaxTimeSinceStall = 1h;
 
 }  // namespace
 
-void NodeCensus::update(const std::vector<NodeStatus>& nodes,
-                        const ClusterConfiguration& configuration, Instant now) {
+void NodeHealthTable::update(const std::vector<NodeStatus>& nodes,
+                             const ClusterConfiguration& configuration, Instant now) {
   now_ = now;
   configuration_ = configuration;
   if (!first_update_time_.has_value()) first_update_time_ = now;
@@ -59,27 +59,27 @@ void NodeCensus::update(const std::vector<NodeStatus>& nodes,
   }
 }
 
-bool NodeCensus::is_healthy(NodeId id) const {
+bool NodeHealthTable::is_healthy(NodeId id) const {
   return find_live_node(id) != nullptr && !nodes_.at(id).status.is_suspect;
 }
 
-Duration NodeCensus::get_unhealthy_duration(NodeId id) const {
+Duration NodeHealthTable::get_unhealthy_duration(NodeId id) const {
   const auto entry = nodes_.find(id);
   return now_ - (entry == nodes_.end() ? first_update_time_.value_or(now_)
                                        : entry->second.last_healthy_time);
 }
 
-StorageStall NodeCensus::get_stall(NodeId id) const {
+StorageStall NodeHealthTable::get_stall(NodeId id) const {
   const auto entry = nodes_.find(id);
   return entry == nodes_.end() ? StorageStall::none : entry->second.status.storage_stall;
 }
 
-Duration NodeCensus::get_time_since_stall(NodeId id) const {
+Duration NodeHealthTable::get_time_since_stall(NodeId id) const {
   return now_ - std::max(nodes_.at(id).last_stall_time, now_ - kMaxTimeSinceStall);
 }
 
 // A suspect may be unable to read the logs, and only a trim then makes it copy a teammate.
-Duration NodeCensus::get_trim_hold_timeout(NodeId id, bool is_log_space_low) const {
+Duration NodeHealthTable::get_trim_hold_timeout(NodeId id, bool is_log_space_low) const {
   // A member that only fails to fetch keeps flushing, so its release would free no log space.
   if (find_live_node(id) != nullptr && get_stall(id) == StorageStall::fetch) return Duration::max();
   if (is_log_space_low) return options_.low_space_trim_hold_timeout;
@@ -87,19 +87,19 @@ Duration NodeCensus::get_trim_hold_timeout(NodeId id, bool is_log_space_low) con
                                                           : options_.trim_hold_timeout;
 }
 
-bool NodeCensus::has_copy(TeamId team, const TeamMember& member) const {
+bool NodeHealthTable::has_copy(TeamId team, const TeamMember& member) const {
   const auto entry = nodes_.find(member.node.id);
   return entry != nodes_.end() && has_recoverable_copy(team, member, entry->second.status.report);
 }
 
-bool NodeCensus::has_timed_out(const NodeInfo& node) const {
+bool NodeHealthTable::has_timed_out(const NodeInfo& node) const {
   const Maintenance& maintenance = configuration_.maintenance;
   const bool is_in_maintenance = !maintenance.zone.empty() && node.zone == maintenance.zone &&
                                  committed_version_ < maintenance.end_version;
   return !is_in_maintenance && get_unhealthy_duration(node.id) > options_.failure_timeout;
 }
 
-bool NodeCensus::is_awaited(TeamId team, const TeamMember& member) const {
+bool NodeHealthTable::is_awaited(TeamId team, const TeamMember& member) const {
   const NodeInfo& node = member.node;
   if (node.availability_zone.empty() || !member.is_ready ||
       get_member_state(team, member) != MemberState::lost || is_superseded(node) ||
@@ -112,11 +112,11 @@ bool NodeCensus::is_awaited(TeamId team, const TeamMember& member) const {
           committed_version_ < maintenance.end_version);
 }
 
-bool NodeCensus::is_superseded(const NodeInfo& node) const {
+bool NodeHealthTable::is_superseded(const NodeInfo& node) const {
   return find_live_node(node.id) == nullptr && live_addresses_.contains(node.address);
 }
 
-MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) const {
+MemberState NodeHealthTable::get_member_state(TeamId team, const TeamMember& member) const {
   const bool needs_replacement = has_timed_out(member.node) || is_superseded(member.node) ||
                                  configuration_.is_drained(member.node.id);
   if (find_live_node(member.node.id) == nullptr) {
@@ -126,26 +126,26 @@ MemberState NodeCensus::get_member_state(TeamId team, const TeamMember& member) 
   return has_copy(team, member) ? MemberState::serving : MemberState::copying;
 }
 
-size_t NodeCensus::count_members(const Team& team,
-                                 std::initializer_list<MemberState> states) const {
+size_t NodeHealthTable::count_members(const Team& team,
+                                      std::initializer_list<MemberState> states) const {
   return std::ranges::count_if(team.members, [&](const TeamMember& member) {
     return std::ranges::count(states, get_member_state(team.id, member)) > 0;
   });
 }
 
 // A drain starts the replacement of a member, but says nothing about its disk.
-bool NodeCensus::is_surviving(const TeamMember& member) const {
+bool NodeHealthTable::is_surviving(const TeamMember& member) const {
   if (!has_timed_out(member.node)) return !is_superseded(member.node);
   return find_live_node(member.node.id) != nullptr && !member.is_released();
 }
 
-bool NodeCensus::are_all_survivors_alive(const Team& team) const {
+bool NodeHealthTable::are_all_survivors_alive(const Team& team) const {
   return std::ranges::all_of(team.members, [&](const TeamMember& member) {
     return !is_surviving(member) || find_live_node(member.node.id) != nullptr;
   });
 }
 
-CopyCounts NodeCensus::count_copies(const Team& team) const {
+CopyCounts NodeHealthTable::count_copies(const Team& team) const {
   const size_t replica_count = configuration_.replica_count;
   const auto count_zones = [&](const auto& is_counted_while_absent) {
     std::set<std::string_view> zones;
@@ -176,21 +176,21 @@ CopyCounts NodeCensus::count_copies(const Team& team) const {
           .min_repair_count = std::max(surviving_count, min_count)};
 }
 
-size_t NodeCensus::count_sources(const Team& team) const {
+size_t NodeHealthTable::count_sources(const Team& team) const {
   return std::ranges::count_if(team.members, [&](const TeamMember& member) {
     const NodeReport* report = find_live_node(member.node.id);
     return report != nullptr && has_complete_copy(team.id, *report);
   });
 }
 
-const NodeReport* NodeCensus::find_live_node(NodeId id) const {
+const NodeReport* NodeHealthTable::find_live_node(NodeId id) const {
   const auto entry = nodes_.find(id);
   if (entry == nodes_.end()) return nullptr;
   const NodeStatus& status = entry->second.status;
   return status.is_alive && status.report.storage.has_value() ? &status.report : nullptr;
 }
 
-std::vector<const NodeReport*> NodeCensus::list_live_nodes() const {
+std::vector<const NodeReport*> NodeHealthTable::list_live_nodes() const {
   std::vector<const NodeReport*> reports;
   for (const auto& [id, entry] : nodes_) {
     if (const NodeReport* report = find_live_node(id)) reports.push_back(report);
@@ -198,7 +198,7 @@ std::vector<const NodeReport*> NodeCensus::list_live_nodes() const {
   return reports;
 }
 
-std::vector<const NodeReport*> NodeCensus::get_spares(const Metadata& metadata) const {
+std::vector<const NodeReport*> NodeHealthTable::get_spares(const Metadata& metadata) const {
   std::set<NodeId> members;
   for (const auto& [id, team] : metadata.get_teams()) {
     for (const TeamMember& member : team.members) members.insert(member.node.id);
@@ -212,24 +212,24 @@ std::vector<const NodeReport*> NodeCensus::get_spares(const Metadata& metadata) 
   return spares;
 }
 
-int64_t NodeCensus::get_reserved_bytes(const NodeReport& report) {
+int64_t NodeHealthTable::get_reserved_bytes(const NodeReport& report) {
   return static_cast<int64_t>(compute_disk_reserve(report.disk_space.total_bytes));
 }
 
-int64_t NodeCensus::get_usable_bytes(const NodeReport& report) const {
+int64_t NodeHealthTable::get_usable_bytes(const NodeReport& report) const {
   const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
   return static_cast<int64_t>(report.disk_space.available_bytes) - get_reserved_bytes(report) -
          static_cast<int64_t>(space.unpersisted_bytes + space.compaction_bytes);
 }
 
-int64_t NodeCensus::get_growth_bytes(const NodeReport& report) const {
+int64_t NodeHealthTable::get_growth_bytes(const NodeReport& report) const {
   const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
   // If the trim never comes, only an open log refuses growth before the reserve is used up.
   return get_usable_bytes(report) + static_cast<int64_t>(space.has_open_log ? space.log_bytes : 0);
 }
 
 // The end of running compactions returns their space, which must not end the condition.
-bool NodeCensus::is_disk_full(const NodeReport& report, bool was_full) const {
+bool NodeHealthTable::is_disk_full(const NodeReport& report, bool was_full) const {
   if (!was_full) return get_growth_bytes(report) < 0;
   const bool is_recent = now_ < nodes_.at(report.node.id).hysteresis_end_time;
   const uint64_t compaction_bytes =
@@ -238,20 +238,20 @@ bool NodeCensus::is_disk_full(const NodeReport& report, bool was_full) const {
          get_reserved_bytes(report) / 2 + static_cast<int64_t>(compaction_bytes);
 }
 
-int64_t NodeCensus::get_margin_bytes(const NodeReport& report) {
+int64_t NodeHealthTable::get_margin_bytes(const NodeReport& report) {
   return std::max(get_reserved_bytes(report),
                   static_cast<int64_t>(report.disk_space.total_bytes / 100));
 }
 
 // The working space counts a second time, because a running batch or compaction lowers the free
 // space while its bytes are still set aside. That must not make the team full.
-int64_t NodeCensus::get_surplus_bytes(const NodeReport& report) const {
+int64_t NodeHealthTable::get_surplus_bytes(const NodeReport& report) const {
   const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
   return get_growth_bytes(report) - get_margin_bytes(report) -
          static_cast<int64_t>(space.unpersisted_bytes + space.compaction_bytes);
 }
 
-int64_t NodeCensus::get_release_bytes(const NodeReport& report) const {
+int64_t NodeHealthTable::get_release_bytes(const NodeReport& report) const {
   const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
   return get_margin_bytes(report) + static_cast<int64_t>(space.compaction_bytes);
 }

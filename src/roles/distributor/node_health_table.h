@@ -46,9 +46,9 @@ struct CopyCounts {
 };
 
 // The controller's latest reports on the nodes, and how long each has been unhealthy.
-class NodeCensus {
+class NodeHealthTable {
  public:
-  explicit NodeCensus(const DistributorOptions& options) : options_(options) {}
+  explicit NodeHealthTable(const DistributorOptions& options) : options_(options) {}
 
   void update(const std::vector<NodeStatus>& nodes, const ClusterConfiguration& configuration,
               Instant now);

@@ -1,13 +1,13 @@
-#include "cluster/register/election_tally.h"
+#include "cluster/register/vote_counter.h"
 
 #include <algorithm>
 #include <utility>
 
 namespace cirrus {
 
-ElectionTally::ElectionTally(std::vector<Address> seeds) : contacts_(seeds.begin(), seeds.end()) {}
+VoteCounter::VoteCounter(std::vector<Address> seeds) : contacts_(seeds.begin(), seeds.end()) {}
 
-void ElectionTally::record_answer(const Address& address, Result<ElectionState> answer) {
+void VoteCounter::record_answer(const Address& address, Result<ElectionState> answer) {
   if (!contacts_.contains(address)) return;
   if (answer.is_ok()) {
     errors_.erase(address);
@@ -22,7 +22,7 @@ void ElectionTally::record_answer(const Address& address, Result<ElectionState> 
 }
 
 // A node of a deleted cluster may still answer at an address that a new cluster has reused.
-uint64_t ElectionTally::find_most_common_instance() const {
+uint64_t VoteCounter::find_most_common_instance() const {
   std::map<uint64_t, size_t> counts;
   uint64_t instance_id = membership_.has_value() ? membership_->instance_id : 0;
   for (const auto& [address, state] : states_) {
@@ -38,7 +38,7 @@ uint64_t ElectionTally::find_most_common_instance() const {
 }
 
 // An unconfirmed membership may belong to an abandoned history, so it ends with its last answer.
-void ElectionTally::update_membership() {
+void VoteCounter::update_membership() {
   const uint64_t instance_id = find_most_common_instance();
   const Membership* newest =
       confirmed_.has_value() && confirmed_->instance_id == instance_id ? &*confirmed_ : nullptr;
@@ -49,7 +49,7 @@ void ElectionTally::update_membership() {
   if (newest != nullptr) membership_ = *newest;
 }
 
-void ElectionTally::update_confirmed_instance() {
+void VoteCounter::update_confirmed_instance() {
   if (!membership_.has_value()) return;
   const size_t confirmation_count =
       std::ranges::count_if(get_coordinator_states(), [this](const ElectionState* state) {
@@ -58,7 +58,7 @@ void ElectionTally::update_confirmed_instance() {
   if (confirmation_count >= get_required_count()) confirmed_instance_id_ = membership_->instance_id;
 }
 
-void ElectionTally::update_contacts() {
+void VoteCounter::update_contacts() {
   if (!membership_.has_value()) return;
   const size_t confirmation_count =
       std::ranges::count_if(get_coordinator_states(), [this](const ElectionState* state) {
@@ -78,7 +78,7 @@ void ElectionTally::update_contacts() {
   std::erase_if(errors_, is_dropped);
 }
 
-std::vector<const ElectionState*> ElectionTally::get_coordinator_states() const {
+std::vector<const ElectionState*> VoteCounter::get_coordinator_states() const {
   std::vector<const ElectionState*> states;
   if (!membership_.has_value()) return states;
   for (const NodeInfo& node : membership_->coordinators) {
@@ -88,16 +88,16 @@ std::vector<const ElectionState*> ElectionTally::get_coordinator_states() const 
   return states;
 }
 
-bool ElectionTally::has_announced(const Address& address, const Membership& membership) const {
+bool VoteCounter::has_announced(const Address& address, const Membership& membership) const {
   const auto state = states_.find(address);
   return state != states_.end() && state->second.membership == membership;
 }
 
-bool ElectionTally::has_answers_of_majority() const {
+bool VoteCounter::has_answers_of_majority() const {
   return membership_.has_value() && get_coordinator_states().size() >= get_required_count();
 }
 
-bool ElectionTally::is_undelivered(const Candidacy& candidacy) const {
+bool VoteCounter::is_undelivered(const Candidacy& candidacy) const {
   return std::ranges::any_of(get_coordinator_states(), [&](const ElectionState* state) {
     const std::optional<Candidacy>& nominee = state->nominee;
     return nominee.has_value() && !nominee->is_elected &&
@@ -105,7 +105,7 @@ bool ElectionTally::is_undelivered(const Candidacy& candidacy) const {
   });
 }
 
-std::map<uint64_t, ElectionTally::NominationCount> ElectionTally::count_nominations() const {
+std::map<uint64_t, VoteCounter::NominationCount> VoteCounter::count_nominations() const {
   std::map<uint64_t, NominationCount> nominations;
   for (const ElectionState* state : get_coordinator_states()) {
     if (!state->nominee.has_value()) continue;
@@ -116,14 +116,14 @@ std::map<uint64_t, ElectionTally::NominationCount> ElectionTally::count_nominati
   return nominations;
 }
 
-std::optional<Candidacy> ElectionTally::find_majority_nominee() const {
+std::optional<Candidacy> VoteCounter::find_majority_nominee() const {
   for (const auto& [id, nomination] : count_nominations()) {
     if (nomination.count >= get_required_count()) return nomination.candidacy;
   }
   return std::nullopt;
 }
 
-std::optional<Candidacy> ElectionTally::find_likely_controller() const {
+std::optional<Candidacy> VoteCounter::find_likely_controller() const {
   NominationCount best;
   for (const auto& [id, nomination] : count_nominations()) {
     if (nomination.candidacy.is_elected && nomination.count > best.count) best = nomination;
@@ -131,7 +131,7 @@ std::optional<Candidacy> ElectionTally::find_likely_controller() const {
   return best.count > 0 ? std::optional(best.candidacy) : std::nullopt;
 }
 
-std::vector<Error> ElectionTally::get_refusals() const {
+std::vector<Error> VoteCounter::get_refusals() const {
   std::vector<Error> refusals;
   for (const auto& [address, error] : errors_) {
     if (error.get_class() == ErrorClass::permanent) refusals.push_back(error);
@@ -139,13 +139,13 @@ std::vector<Error> ElectionTally::get_refusals() const {
   return refusals;
 }
 
-std::optional<Error> ElectionTally::find_refusal_of_majority() const {
+std::optional<Error> VoteCounter::find_refusal_of_majority() const {
   const std::vector<Error> refusals = get_refusals();
   if (refusals.size() < get_majority_size(contacts_.size())) return std::nullopt;
   return refusals.front();
 }
 
-Error ElectionTally::describe_missing_controller() const {
+Error VoteCounter::describe_missing_controller() const {
   if (has_answers_of_majority()) {
     return make_error(ErrorCode::unavailable,
                       "the coordinators have elected no controller; it needs a running node with "

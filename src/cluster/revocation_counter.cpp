@@ -1,4 +1,4 @@
-#include "cluster/revocation_tally.h"
+#include "cluster/revocation_counter.h"
 
 #include <algorithm>
 
@@ -18,17 +18,17 @@ auto make_id_predicate(const std::vector<uint64_t>& sorted_ids) {
 
 }  // namespace
 
-std::vector<uint64_t> RevocationTally::list_refused_ids() const {
+std::vector<uint64_t> RevocationCounter::list_refused_ids() const {
   std::vector<uint64_t> ids = confirmed_ids_;
   for (const PendingList& list : pending_lists_) merge_ids(list.ids, ids);
   return ids;
 }
 
-bool RevocationTally::are_ids_confirmed(const std::vector<uint64_t>& ids) const {
+bool RevocationCounter::are_ids_confirmed(const std::vector<uint64_t>& ids) const {
   return std::ranges::all_of(ids, make_id_predicate(confirmed_ids_));
 }
 
-void RevocationTally::confirm_ids(const std::vector<uint64_t>& ids) {
+void RevocationCounter::confirm_ids(const std::vector<uint64_t>& ids) {
   if (!are_ids_confirmed(ids)) merge_ids(ids, confirmed_ids_);
   std::erase_if(pending_lists_, [this](const PendingList& list) {
     return std::ranges::any_of(list.source_ids, make_id_predicate(confirmed_ids_)) ||
@@ -36,8 +36,8 @@ void RevocationTally::confirm_ids(const std::vector<uint64_t>& ids) {
   });
 }
 
-void RevocationTally::record_list(const Address& address, const rpc::Credential& credential,
-                                  std::vector<uint64_t> ids) {
+void RevocationCounter::record_list(const Address& address, const rpc::Credential& credential,
+                                    std::vector<uint64_t> ids) {
   std::set<uint64_t> source_ids{credential.id, credential.serial_id};
   if (std::ranges::any_of(source_ids, make_id_predicate(confirmed_ids_))) return;
   std::erase_if(pending_lists_, [&](const PendingList& list) {
@@ -47,7 +47,7 @@ void RevocationTally::record_list(const Address& address, const rpc::Credential&
   pending_lists_.push_back({address, std::move(source_ids), std::move(ids)});
 }
 
-void RevocationTally::resolve_lists(const std::set<Address>& coordinators) {
+void RevocationCounter::resolve_lists(const std::set<Address>& coordinators) {
   // Each iteration removes at least one list.
   while (true) {
     std::vector<uint64_t> ids = find_revoked_source_ids(coordinators);
@@ -61,7 +61,7 @@ void RevocationTally::resolve_lists(const std::set<Address>& coordinators) {
   }
 }
 
-std::vector<Address> RevocationTally::list_disputed_sources() const {
+std::vector<Address> RevocationCounter::list_disputed_sources() const {
   std::vector<Address> sources;
   for (const PendingList& list : pending_lists_) {
     if (is_disputed(list)) sources.push_back(list.address);
@@ -69,7 +69,7 @@ std::vector<Address> RevocationTally::list_disputed_sources() const {
   return sources;
 }
 
-std::set<Address> RevocationTally::find_sources_that_list(uint64_t id) const {
+std::set<Address> RevocationCounter::find_sources_that_list(uint64_t id) const {
   std::set<Address> sources;
   for (const PendingList& list : pending_lists_) {
     if (std::ranges::binary_search(list.ids, id)) sources.insert(list.address);
@@ -77,12 +77,12 @@ std::set<Address> RevocationTally::find_sources_that_list(uint64_t id) const {
   return sources;
 }
 
-bool RevocationTally::is_disputed(const PendingList& list) const {
+bool RevocationCounter::is_disputed(const PendingList& list) const {
   return std::ranges::any_of(list.source_ids,
                              [this](uint64_t id) { return !find_sources_that_list(id).empty(); });
 }
 
-std::vector<uint64_t> RevocationTally::find_revoked_source_ids(
+std::vector<uint64_t> RevocationCounter::find_revoked_source_ids(
     const std::set<Address>& coordinators) const {
   const auto is_coordinator = [&](const Address& source) { return coordinators.contains(source); };
   std::vector<uint64_t> revoked_ids;

@@ -11,9 +11,9 @@ namespace cirrus {
 
 // Combines the answers of the coordinators: who they are now, and whom they nominate. Any answer
 // may be stale, or come from a node that is no longer a coordinator.
-class ElectionTally {
+class VoteCounter {
  public:
-  explicit ElectionTally(std::vector<Address> seeds);
+  explicit VoteCounter(std::vector<Address> seeds);
 
   // Replaces the previous answer of `address`.
   void record_answer(const Address& address, Result<ElectionState> answer);

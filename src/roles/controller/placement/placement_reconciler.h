@@ -9,10 +9,10 @@
 namespace cirrus::controller {
 
 // Keeps the roles of one generation on suitable nodes while the nodes and the configuration change.
-class PlacementReview {
+class PlacementReconciler {
  public:
-  PlacementReview(NodeRegistry& registry, const ControllerOptions& options, NodeId controller,
-                  Random& random)
+  PlacementReconciler(NodeRegistry& registry, const ControllerOptions& options, NodeId controller,
+                      Random& random)
       : registry_(registry), options_(options), controller_(controller), random_(random) {}
 
   // Whether a read version proxy, the distributor or the rate limiter is dead or has failed.

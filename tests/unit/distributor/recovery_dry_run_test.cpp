@@ -31,7 +31,7 @@ std::vector<Bytes> list_removed_tenants(const std::vector<LossReport>& losses) {
 }
 
 // The parameter is the count of log groups. With two, the metadata's group survives.
-class LossForecast : public ForcedRecovery, public testing::WithParamInterface<uint32_t> {
+class RecoveryDryRun : public ForcedRecovery, public testing::WithParamInterface<uint32_t> {
  protected:
   void SetUp() override {
     start_cluster(6, GetParam());
@@ -60,7 +60,7 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     }
   }
 
-  std::vector<LossReport> forecast_losses(bool may_omit_log_groups = true) {
+  std::vector<LossReport> list_planned_losses(bool may_omit_log_groups = true) {
     run_for(10s);
     return fetch_plan(may_omit_log_groups).losses;
   }
@@ -143,7 +143,7 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     }
   }
 
-  // Only one member of each team has the value "latest". The forecast lists no loss, and these
+  // Only one member of each team has the value "latest". The dry run lists no loss, and these
   // members fail once the recovery has given up the current logs. Those have trimmed the value if
   // `value_age` is kPersistenceDelay.
   void lose_newest_copies_after_recovery(Duration value_age = kPersistenceDelay) {
@@ -155,7 +155,7 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     run_for(value_age);
     for (Process* log : logs) log->lose_power();
     replace_disks(old_nodes);
-    const std::vector<LossReport> losses = forecast_losses(false);
+    const std::vector<LossReport> losses = list_planned_losses(false);
     ASSERT_EQ(list_loss_kinds(losses), "unproven");
     ASSERT_EQ(describe(request_recovery(losses, false)), "ok");
     wait_for_next_generation();
@@ -180,7 +180,7 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     ASSERT_EQ(describe(cluster->set_value("last_key", "last value in the logs")), "ok");
     run_for(1s);
     for (Process* log : logs) log->lose_power();
-    const std::vector<LossReport> losses = forecast_losses();
+    const std::vector<LossReport> losses = list_planned_losses();
     ASSERT_EQ(list_loss_kinds(losses), "possible");
     ASSERT_EQ(describe(request_recovery(losses, true)), "ok");
     wait_for_next_generation();
@@ -231,7 +231,7 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
     }
     for (Process* log : spare_logs) log->lose_power();
     for (Process* log : logs) log->lose_power();
-    ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+    ASSERT_EQ(describe(request_recovery(list_planned_losses(), true)), "ok");
     for (Process* node : members) node->lose_power();
     for (Process* log : spare_logs) log->restart();
     run_for(45s);  // The controller resigns meanwhile.
@@ -249,18 +249,18 @@ class LossForecast : public ForcedRecovery, public testing::WithParamInterface<u
   ProcessList other_members;
 };
 
-TEST_P(LossForecast, ReturningLogsPreventTheListedLoss) {
+TEST_P(RecoveryDryRun, ReturningLogsPreventTheListedLoss) {
   stop_logs_and_restart_team();
-  EXPECT_EQ(list_loss_kinds(forecast_losses()), "ranges possible");
+  EXPECT_EQ(list_loss_kinds(list_planned_losses()), "ranges possible");
   for (Process* log : logs) log->restart();
   run_for(10s);
   EXPECT_EQ(read_values(), make_values("new"));
   expect_full_service();
 }
 
-TEST_P(LossForecast, SalvageHasExactlyTheListedLoss) {
+TEST_P(RecoveryDryRun, SalvageHasExactlyTheListedLoss) {
   stop_logs_and_restart_team();
-  const std::vector<LossReport> losses = forecast_losses();
+  const std::vector<LossReport> losses = list_planned_losses();
   ASSERT_EQ(list_loss_kinds(losses), "ranges possible");
   recover_with_losses(losses, true);
   EXPECT_EQ(read_values(), make_values("new", losses, "old"));
@@ -268,47 +268,47 @@ TEST_P(LossForecast, SalvageHasExactlyTheListedLoss) {
   expect_full_service();
 }
 
-TEST_P(LossForecast, ListsNoRangeIfStorageHasAllCommits) {
+TEST_P(RecoveryDryRun, ListsNoRangeIfStorageHasAllCommits) {
   for (Process* log : logs) log->lose_power();
-  const std::vector<LossReport> losses = forecast_losses();
+  const std::vector<LossReport> losses = list_planned_losses();
   EXPECT_EQ(list_loss_kinds(losses), "possible");
   recover_with_losses(losses, true);
   EXPECT_EQ(read_values(), make_values("new"));
 }
 
-TEST_P(LossForecast, RequestIsRefusedIfATeamFailsAfterTheListing) {
+TEST_P(RecoveryDryRun, RequestIsRefusedIfATeamFailsAfterTheListing) {
   for (Process* log : logs) log->lose_power();
-  const std::vector<LossReport> losses = forecast_losses();
+  const std::vector<LossReport> losses = list_planned_losses();
   for (Process* node : members) node->lose_power();
   EXPECT_FALSE(request_recovery(losses, true).is_ok());
   expect_values_after_all_nodes_return("new");
 }
 
-TEST_P(LossForecast, CurrentLogsPreventTheLossListedForAnOldLog) {
+TEST_P(RecoveryDryRun, CurrentLogsPreventTheLossListedForAnOldLog) {
   lose_latest_values(members);
   // The logs of a second group have kept running, and so rule out later commits.
   const std::string expected_kinds = GetParam() == 1 ? "ranges unproven" : "ranges";
-  EXPECT_EQ(list_loss_kinds(forecast_losses(true)), expected_kinds);
-  EXPECT_EQ(list_loss_kinds(forecast_losses(false)), expected_kinds);
+  EXPECT_EQ(list_loss_kinds(list_planned_losses(true)), expected_kinds);
+  EXPECT_EQ(list_loss_kinds(list_planned_losses(false)), expected_kinds);
   for (Process* log : logs) log->restart();
   run_for(10s);
   EXPECT_EQ(read_values(), make_values("latest"));
   expect_full_service();
 }
 
-TEST_P(LossForecast, ListsCommitsThatAnOldLogAndAllCopiesLack) {
+TEST_P(RecoveryDryRun, ListsCommitsThatAnOldLogAndAllCopiesLack) {
   lose_latest_values(list_all_members());
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_FALSE(losses.empty());
   recover_with_losses(losses, false);
   EXPECT_EQ(read_values(), make_values("latest", losses, "new"));
   expect_full_service();
 }
 
-TEST_P(LossForecast, ListsCommitsThatAllCopiesLackIfNoLogRuns) {
+TEST_P(RecoveryDryRun, ListsCommitsThatAllCopiesLackIfNoLogRuns) {
   lose_latest_values(list_all_members());
   logs[0]->lose_power();
-  const std::vector<LossReport> losses = forecast_losses(true);
+  const std::vector<LossReport> losses = list_planned_losses(true);
   ASSERT_FALSE(losses.empty());
   if (GetParam() == 1) {
     EXPECT_EQ(make_values("unlisted", losses, "listed"), make_values("listed"));
@@ -317,35 +317,35 @@ TEST_P(LossForecast, ListsCommitsThatAllCopiesLackIfNoLogRuns) {
   EXPECT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");
 }
 
-TEST_P(LossForecast, LosesNothingAfterAPowerLossIfTheRemainingLogIsCurrent) {
+TEST_P(RecoveryDryRun, LosesNothingAfterAPowerLossIfTheRemainingLogIsCurrent) {
   for (Process* node : cluster->get_nodes()) node->lose_power();
   for (Process* node : cluster->get_nodes()) {
     if (node == logs[0] || std::ranges::count(logs, node) == 0) node->restart();
   }
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   EXPECT_EQ(list_loss_kinds(losses), "possible");
   recover_with_losses(losses, false);
   EXPECT_EQ(read_values(), make_values("new"));
 }
 
-INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecast, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(GroupCount, RecoveryDryRun, testing::Values(1, 2));
 
-using LossForecastOfOneGroup = LossForecast;
+using DryRunOfOneGroup = RecoveryDryRun;
 
-TEST_P(LossForecastOfOneGroup, ListsPossibleCommitsThatNoRunningNodeKnows) {
+TEST_P(DryRunOfOneGroup, ListsPossibleCommitsThatNoRunningNodeKnows) {
   for (Process* node : list_all_members()) node->lose_power();
   write_values("latest");
   for (Process* node : cluster->get_nodes()) node->lose_power();
   for (Process* node : cluster->get_nodes()) {
     if (std::ranges::count(logs, node) == 0) node->restart();
   }
-  const std::vector<LossReport> losses = forecast_losses();
+  const std::vector<LossReport> losses = list_planned_losses();
   ASSERT_FALSE(losses.empty());
   EXPECT_TRUE(losses.back().last_kept_version.has_value());
   expect_values_after_all_nodes_return("latest");
 }
 
-TEST_P(LossForecastOfOneGroup, KeepsTheOnlyBatchThatAnOldLogLacks) {
+TEST_P(DryRunOfOneGroup, KeepsTheOnlyBatchThatAnOldLogLacks) {
   // A second batch after the snapshot would tell the storage nodes that the first is committed.
   wait_for_periodic_batch();
   take_snapshots({logs[0]});
@@ -353,7 +353,7 @@ TEST_P(LossForecastOfOneGroup, KeepsTheOnlyBatchThatAnOldLogLacks) {
   ASSERT_EQ(*cluster->get_value("key"), "latest");
   for (Process* log : logs) log->lose_power();
   replace_disks({logs[0]});
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_EQ(losses.size(), 1);
   EXPECT_TRUE(losses[0].last_kept_version.has_value());
   recover_with_losses(losses, false);
@@ -363,15 +363,14 @@ TEST_P(LossForecastOfOneGroup, KeepsTheOnlyBatchThatAnOldLogLacks) {
   expect_full_service();
 }
 
-TEST_P(LossForecastOfOneGroup, RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment) {
+TEST_P(DryRunOfOneGroup, RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment) {
   wait_for_periodic_batch();
   ASSERT_NO_FATAL_FAILURE(lose_logs_and_then_team_during_recruitment());
   expect_values_after_all_nodes_return("new");
 }
 
 // The accepted plan ends at a batch that only the memory of the storage nodes holds.
-TEST_P(LossForecastOfOneGroup,
-       PlanBeyondTheSyncedLogsLosesNothingIfATeamFailsDuringTheRecruitment) {
+TEST_P(DryRunOfOneGroup, PlanBeyondTheSyncedLogsLosesNothingIfATeamFailsDuringTheRecruitment) {
   wait_for_periodic_batch();
   for (Process* log : logs) log->stall_disk(1s);
   wait_for_periodic_batch();
@@ -380,40 +379,40 @@ TEST_P(LossForecastOfOneGroup,
     if (!node->is_running()) node->restart();
   }
   run_for(60s);
-  recover_with_losses(forecast_losses(false), false);
+  recover_with_losses(list_planned_losses(false), false);
   expect_values_after_all_nodes_return("new");
 }
 
-TEST_P(LossForecastOfOneGroup, NamesTheTenantThatOldLogsAndOldCopiesRemove) {
+TEST_P(DryRunOfOneGroup, NamesTheTenantThatOldLogsAndOldCopiesRemove) {
   lose_creation_of_tenant();
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   EXPECT_EQ(list_removed_tenants(losses), std::vector<Bytes>{"late"});
   recover_with_losses(losses, false);
   EXPECT_FALSE(get_metadata().get_tenant_names().contains("late"));
   expect_full_service();
 }
 
-TEST_P(LossForecastOfOneGroup, NamesARemovedTenantThatOnlyASpareNodeKnows) {
+TEST_P(DryRunOfOneGroup, NamesARemovedTenantThatOnlyASpareNodeKnows) {
   Process& witness = find_spare_node();
   lose_creation_of_tenant();
   restart_running_nodes_except({&witness});
-  EXPECT_EQ(list_removed_tenants(forecast_losses(false)), std::vector<Bytes>{"late"});
+  EXPECT_EQ(list_removed_tenants(list_planned_losses(false)), std::vector<Bytes>{"late"});
 }
 
-TEST_P(LossForecastOfOneGroup, NamesNoRemovedTenantIfACopyKnowsIt) {
+TEST_P(DryRunOfOneGroup, NamesNoRemovedTenantIfACopyKnowsIt) {
   take_snapshots({logs[0]});
   for (Process* node : members) node->lose_power();
   ASSERT_EQ(describe(cluster->run(get_database().create_tenant("late"))), "ok");
   run_for(1s);
   for (Process* log : logs) log->lose_power();
   replace_disks({logs[0]});
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   EXPECT_EQ(list_loss_kinds(losses), "ranges unproven");
   EXPECT_EQ(list_removed_tenants(losses), std::vector<Bytes>{});
 }
 
 // During the listing, only the paused witness knows of the "last" values.
-TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfAResumedWitnessKnowsOfLaterCommits) {
+TEST_P(DryRunOfOneGroup, RequestIsRefusedIfAResumedWitnessKnowsOfLaterCommits) {
   Process& witness = find_spare_node();
   for (Process* node : list_all_members()) node->lose_power();
   write_values("latest");
@@ -427,14 +426,14 @@ TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfAResumedWitnessKnowsOfLaterComm
   for (Process* node : list_all_members()) node->restart();
   restart_running_nodes_except({&witness});
   run_for(10s);
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   witness.resume();
-  EXPECT_EQ(list_loss_kinds(forecast_losses(false)), "ranges ranges known");
+  EXPECT_EQ(list_loss_kinds(list_planned_losses(false)), "ranges ranges known");
   EXPECT_FALSE(request_recovery(losses, false).is_ok());
   expect_values_after_all_nodes_return("last");
 }
 
-TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfTheKnownLossHasGrown) {
+TEST_P(DryRunOfOneGroup, RequestIsRefusedIfTheKnownLossHasGrown) {
   Process& witness = find_spare_node();
   Process& early_witness = find_spare_node(&witness);
   ProcessList old_nodes = list_all_members();
@@ -450,10 +449,10 @@ TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfTheKnownLossHasGrown) {
   replace_disks(old_nodes);
   restart_running_nodes_except({&witness, &early_witness});
   run_for(10s);
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_EQ(list_loss_kinds(losses), "ranges ranges known");
   witness.resume();
-  const std::vector<LossReport> later_losses = forecast_losses(false);
+  const std::vector<LossReport> later_losses = list_planned_losses(false);
   ASSERT_EQ(list_loss_kinds(later_losses), "ranges ranges known");
   ASSERT_GT(later_losses.back().last_committed_version, losses.back().last_committed_version);
   EXPECT_FALSE(request_recovery(losses, false).is_ok());
@@ -461,13 +460,13 @@ TEST_P(LossForecastOfOneGroup, RequestIsRefusedIfTheKnownLossHasGrown) {
   EXPECT_EQ(read_values(), make_values("new"));
 }
 
-TEST_P(LossForecastOfOneGroup, SalvageWaitsIfTheNewestCopiesFailAfterTheForecast) {
+TEST_P(DryRunOfOneGroup, SalvageWaitsIfTheNewestCopiesFailAfterTheDryRun) {
   lose_newest_copies_after_recovery();
   EXPECT_EQ(read_values(), make_values("unavailable"));
   expect_values_after_all_nodes_return("latest");
 }
 
-TEST_P(LossForecastOfOneGroup, PendingSalvageGivesNoReadVersion) {
+TEST_P(DryRunOfOneGroup, PendingSalvageGivesNoReadVersion) {
   // It knows the locations, and sees no version that the old log lacks.
   Database& idle_database = cluster->open_database(cluster->get_client());
   ASSERT_EQ(*cluster->run(read_key(idle_database, "default", "key")), "new");
@@ -486,7 +485,7 @@ TEST_P(LossForecastOfOneGroup, PendingSalvageGivesNoReadVersion) {
   EXPECT_TRUE(version.is_ready());
 }
 
-TEST_P(LossForecastOfOneGroup, SecondPlanCannotEndBelowTheFirstWithoutALossId) {
+TEST_P(DryRunOfOneGroup, SecondPlanCannotEndBelowTheFirstWithoutALossId) {
   lose_newest_copies_after_recovery();
   generation = cluster->inspect().view->get_generation();
   EXPECT_FALSE(request_recovery({}, true).is_ok());
@@ -495,7 +494,7 @@ TEST_P(LossForecastOfOneGroup, SecondPlanCannotEndBelowTheFirstWithoutALossId) {
   expect_values_after_all_nodes_return("latest");
 }
 
-TEST_P(LossForecastOfOneGroup, LossOfTheNewestCopiesAfterTheForecastCanBeAccepted) {
+TEST_P(DryRunOfOneGroup, LossOfTheNewestCopiesAfterTheDryRunCanBeAccepted) {
   lose_newest_copies_after_recovery();
   ASSERT_EQ(list_loss_kinds(accept_reported_losses(*cluster)), "ranges ranges");
   run_for(60s);
@@ -504,18 +503,18 @@ TEST_P(LossForecastOfOneGroup, LossOfTheNewestCopiesAfterTheForecastCanBeAccepte
   write_values("last");
 }
 
-TEST_P(LossForecastOfOneGroup, TeamThatFailsBeforeTheSalvageServesAgainWhenItReturns) {
+TEST_P(DryRunOfOneGroup, TeamThatFailsBeforeTheSalvageServesAgainWhenItReturns) {
   lose_team_before_salvage();
   expect_values_after_all_nodes_return("latest");
   EXPECT_EQ(*cluster->get_value("last_key"), "last value in the logs");
   expect_full_service();
 }
 
-TEST_P(LossForecastOfOneGroup, ReturningLogsRestoreATeamThatLosesItsDisksBeforeTheSalvage) {
+TEST_P(DryRunOfOneGroup, ReturningLogsRestoreATeamThatLosesItsDisksBeforeTheSalvage) {
   lose_team_before_salvage();
   replace_disks(members);
   run_for(60s);
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_EQ(list_loss_kinds(losses), "");
   recover_with_losses(losses, false);
   EXPECT_EQ(read_values(), make_values("latest"));
@@ -523,11 +522,11 @@ TEST_P(LossForecastOfOneGroup, ReturningLogsRestoreATeamThatLosesItsDisksBeforeT
   expect_full_service();
 }
 
-TEST_P(LossForecastOfOneGroup, ReturningLogsRestoreOldCopiesIfTheNewestOnesAreLost) {
+TEST_P(DryRunOfOneGroup, ReturningLogsRestoreOldCopiesIfTheNewestOnesAreLost) {
   lose_newest_copies_after_recovery(1s);
-  ASSERT_EQ(list_loss_kinds(forecast_losses(false)), "ranges ranges");
+  ASSERT_EQ(list_loss_kinds(list_planned_losses(false)), "ranges ranges");
   for (Process* log : {logs[1], logs[2]}) log->restart();
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_EQ(list_loss_kinds(losses), "");
   recover_with_losses(losses, false);
   EXPECT_EQ(read_values(), make_values("latest"));
@@ -535,10 +534,10 @@ TEST_P(LossForecastOfOneGroup, ReturningLogsRestoreOldCopiesIfTheNewestOnesAreLo
   expect_full_service();
 }
 
-TEST_P(LossForecastOfOneGroup, ReturningLogsThatHaveTrimmedTheOldCopiesPreventNoLoss) {
+TEST_P(DryRunOfOneGroup, ReturningLogsThatHaveTrimmedTheOldCopiesPreventNoLoss) {
   lose_newest_copies_after_recovery();
   for (Process* log : {logs[1], logs[2]}) log->restart();
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_EQ(list_loss_kinds(losses), "ranges ranges");
   recover_with_losses(losses, false);
   EXPECT_EQ(read_values(), make_values("new"));
@@ -546,7 +545,7 @@ TEST_P(LossForecastOfOneGroup, ReturningLogsThatHaveTrimmedTheOldCopiesPreventNo
   expect_full_service();
 }
 
-TEST_P(LossForecastOfOneGroup, PlanIsRefusedIfTheReturnedLogsStopAfterTheListing) {
+TEST_P(DryRunOfOneGroup, PlanIsRefusedIfTheReturnedLogsStopAfterTheListing) {
   lose_team_before_salvage();
   replace_disks(members);
   run_for(60s);
@@ -556,7 +555,7 @@ TEST_P(LossForecastOfOneGroup, PlanIsRefusedIfTheReturnedLogsStopAfterTheListing
   EXPECT_FALSE(cluster->run(accept_plan(*cluster, plan, {}, false)).is_ok());
 }
 
-TEST_P(LossForecastOfOneGroup, LogsThatReturnAfterTheAcceptanceOfALossAreKept) {
+TEST_P(DryRunOfOneGroup, LogsThatReturnAfterTheAcceptanceOfALossAreKept) {
   lose_team_before_salvage();
   for (Process* log : logs) log->lose_power();
   replace_disks(members);
@@ -573,7 +572,7 @@ TEST_P(LossForecastOfOneGroup, LogsThatReturnAfterTheAcceptanceOfALossAreKept) {
 }
 
 // The restarted nodes have no view, so the old copies cannot learn of the trim by themselves.
-TEST_P(LossForecastOfOneGroup, ListsTheWholeLossOfCopiesBelowTheTrimmedVersion) {
+TEST_P(DryRunOfOneGroup, ListsTheWholeLossOfCopiesBelowTheTrimmedVersion) {
   take_snapshots(members);
   write_values("latest");
   trim_logs();
@@ -586,7 +585,7 @@ TEST_P(LossForecastOfOneGroup, ListsTheWholeLossOfCopiesBelowTheTrimmedVersion) 
   for (Process* node : cluster->get_nodes()) {
     if (!node->is_running() && std::ranges::count(logs, node) == 0) node->restart();
   }
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_FALSE(losses.empty());
   EXPECT_GT(losses[0].parts.at(0).missing_version_count.value(), 100 * kVersionsPerSecond);
   recover_with_losses(losses, false);
@@ -594,9 +593,9 @@ TEST_P(LossForecastOfOneGroup, ListsTheWholeLossOfCopiesBelowTheTrimmedVersion) 
   EXPECT_EQ(read_values(), make_values("last", losses, "old"));
 }
 
-INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfOneGroup, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(GroupCount, DryRunOfOneGroup, testing::Values(1));
 
-class LossForecastOfTwoGroups : public LossForecast {
+class DryRunOfTwoGroups : public RecoveryDryRun {
  protected:
   ProcessList list_metadata_logs() {
     ProcessList metadata_logs = cluster->find_roles(RoleKind::log);
@@ -607,19 +606,19 @@ class LossForecastOfTwoGroups : public LossForecast {
 };
 
 // The other group is current, so the first plan is applied without the team.
-TEST_P(LossForecastOfTwoGroups, ReturningLogsRestoreABlockedTeamThatHasLostItsDisks) {
+TEST_P(DryRunOfTwoGroups, ReturningLogsRestoreABlockedTeamThatHasLostItsDisks) {
   run_for(kPersistenceDelay);
   take_snapshots(members);
   write_values("latest");
   run_for(1s);
   for (Process* log : logs) log->lose_power();
-  ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+  ASSERT_EQ(describe(request_recovery(list_planned_losses(), true)), "ok");
   wait_for_next_generation();
   replace_disks(members);
   run_for(2 * kPersistenceDelay);
-  ASSERT_EQ(list_loss_kinds(forecast_losses(false)), "ranges");
+  ASSERT_EQ(list_loss_kinds(list_planned_losses(false)), "ranges");
   for (Process* log : logs) log->restart();
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   ASSERT_EQ(list_loss_kinds(losses), "");
   recover_with_losses(losses, false);
   EXPECT_EQ(read_values(), make_values("latest"));
@@ -627,18 +626,18 @@ TEST_P(LossForecastOfTwoGroups, ReturningLogsRestoreABlockedTeamThatHasLostItsDi
 }
 
 // The dead team's last report decides the recovery version, although it may be outdated.
-TEST_P(LossForecastOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
+TEST_P(DryRunOfTwoGroups, ListsVersionsAfterTheLastReportOfADeadTeam) {
   for (Process* log : logs) log->lose_power();
   Task<Status> write = write_key(get_database(), "default", "key", "latest");
   ASSERT_FALSE(cluster->get_world().try_run(cluster->get_client(), std::move(write), 1s));
   run_for(6s);  // The controller resigns, and its successor receives the reports.
   for (Process* node : members) node->lose_power();
-  const std::vector<LossReport> losses = forecast_losses();
+  const std::vector<LossReport> losses = list_planned_losses();
   ASSERT_FALSE(losses.empty());
   EXPECT_TRUE(losses.back().last_kept_version.has_value());
 }
 
-TEST_P(LossForecastOfTwoGroups, EndsIfTheLogsOfTheMetadataAreOlderThanTheOthers) {
+TEST_P(DryRunOfTwoGroups, EndsIfTheLogsOfTheMetadataAreOlderThanTheOthers) {
   const ProcessList metadata_logs = list_metadata_logs();
   take_snapshots(metadata_logs);
   run_for(2s);
@@ -647,27 +646,27 @@ TEST_P(LossForecastOfTwoGroups, EndsIfTheLogsOfTheMetadataAreOlderThanTheOthers)
   for (Process* node : cluster->get_nodes()) {
     if (!node->is_running()) node->restart();
   }
-  recover_with_losses(forecast_losses(false), false);
+  recover_with_losses(list_planned_losses(false), false);
   EXPECT_EQ(read_values(), make_values("new"));
   expect_full_service();
 }
 
-TEST_P(LossForecastOfTwoGroups, SalvageWaitsOnceForStorageNodesAfterTheLossOfTheMetadata) {
+TEST_P(DryRunOfTwoGroups, SalvageWaitsOnceForStorageNodesAfterTheLossOfTheMetadata) {
   replace_disks(list_metadata_logs());
-  ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+  ASSERT_EQ(describe(request_recovery(list_planned_losses(), true)), "ok");
   run_for(45s);
   EXPECT_FALSE(get_metadata().is_salvage_pending(cluster->inspect().view->state.history));
   cluster->reopen_database();
   EXPECT_EQ(read_values(), make_values("new"));
 }
 
-INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfTwoGroups, testing::Values(2));
+INSTANTIATE_TEST_SUITE_P(GroupCount, DryRunOfTwoGroups, testing::Values(2));
 
 // The generation runs throughout. members[0] has an old copy, which needs logs that are replaced.
-class LossForecastOfRunningGeneration : public LossForecast {
+class DryRunOfRunningGeneration : public RecoveryDryRun {
  protected:
   void SetUp() override {
-    LossForecast::SetUp();
+    RecoveryDryRun::SetUp();
     members[0]->lose_power();
     for (Process* log : logs) {
       replace_disks({log});
@@ -681,14 +680,14 @@ class LossForecastOfRunningGeneration : public LossForecast {
   std::vector<LossReport> list_loss_of_old_copy() {
     for (Process* node : {members[1], members[2]}) node->lose_power();
     members[0]->restart();
-    return forecast_losses();
+    return list_planned_losses();
   }
 };
 
-TEST_P(LossForecastOfRunningGeneration, LossIdExpiresIfTheTeamCommitsInTheSameGeneration) {
+TEST_P(DryRunOfRunningGeneration, LossIdExpiresIfTheTeamCommitsInTheSameGeneration) {
   const std::vector<LossReport> first_losses = list_loss_of_old_copy();
   ASSERT_EQ(list_loss_kinds(first_losses), "ranges");
-  ASSERT_EQ(forecast_losses().at(0).id, first_losses[0].id);
+  ASSERT_EQ(list_planned_losses().at(0).id, first_losses[0].id);
 
   members[0]->lose_power();
   for (Process* node : {members[1], members[2]}) node->restart();
@@ -705,7 +704,7 @@ TEST_P(LossForecastOfRunningGeneration, LossIdExpiresIfTheTeamCommitsInTheSameGe
 }
 
 // A write without a read needs only the logs, and not a member of its team.
-TEST_P(LossForecastOfRunningGeneration, ListedTeamTakesNoCommitUntilItsLossIsAccepted) {
+TEST_P(DryRunOfRunningGeneration, ListedTeamTakesNoCommitUntilItsLossIsAccepted) {
   const std::vector<LossReport> losses = list_loss_of_old_copy();
   ASSERT_EQ(list_loss_kinds(losses), "ranges");
   for (const Bytes& name : names) {
@@ -720,24 +719,24 @@ TEST_P(LossForecastOfRunningGeneration, ListedTeamTakesNoCommitUntilItsLossIsAcc
   expect_full_service();
 }
 
-INSTANTIATE_TEST_SUITE_P(GroupCount, LossForecastOfRunningGeneration, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(GroupCount, DryRunOfRunningGeneration, testing::Values(1));
 
 // Every reply equals that in LosesNothingAfterAPowerLossIfTheRemainingLogIsCurrent.
-TEST_P(LossForecastOfOneGroup, EquallyOldDisksNeedALossId) {
+TEST_P(DryRunOfOneGroup, EquallyOldDisksNeedALossId) {
   lose_creation_of_tenant();
   restart_running_nodes_except({});
-  const std::vector<LossReport> losses = forecast_losses(false);
+  const std::vector<LossReport> losses = list_planned_losses(false);
   EXPECT_EQ(list_loss_kinds(losses), "possible");
   EXPECT_FALSE(request_recovery({}, false).is_ok());
   expect_values_after_all_nodes_return("new");
   EXPECT_TRUE(get_metadata().get_tenant_names().contains("late"));
 }
 
-class SecondLossOfTheLogs : public LossForecast {
+class SecondLossOfTheLogs : public RecoveryDryRun {
  protected:
   void accept_first_plan() {
     replace_disks(logs);
-    ASSERT_EQ(describe(request_recovery(forecast_losses(), true)), "ok");
+    ASSERT_EQ(describe(request_recovery(list_planned_losses(), true)), "ok");
     wait_for_next_generation();
   }
 
@@ -753,7 +752,7 @@ class SecondLossOfTheLogs : public LossForecast {
   }
 
   void expect_no_listed_copy() {
-    const std::vector<LossReport> losses = forecast_losses();
+    const std::vector<LossReport> losses = list_planned_losses();
     EXPECT_EQ(list_loss_kinds(losses), "possible");
     recover_with_losses(losses, true);
     EXPECT_EQ(read_values(), make_values("new"));

@@ -11,7 +11,7 @@ namespace cirrus {
 // Combines the lists of revoked credentials that servers report. A server's own credential may have
 // been revoked without this process knowing it, and its list may then be forged. So each list stays
 // pending, with the credential of its source, until it has been compared with the others.
-class RevocationTally {
+class RevocationCounter {
  public:
   // Both are in ascending order. Only confirmed ids may be stored or passed on. The refused ids
   // also include those of the pending lists.

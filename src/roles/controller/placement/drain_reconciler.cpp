@@ -1,8 +1,8 @@
-#include "roles/controller/placement/drain_review.h"
+#include "roles/controller/placement/drain_reconciler.h"
 
 #include <algorithm>
 
-#include "cluster/disaster_recovery/unused_data.h"
+#include "cluster/disaster_recovery/orphaned_data.h"
 #include "cluster/status/stop_conditions.h"
 #include "cluster/storage_opening.h"
 #include "roles/controller/state_changes.h"
@@ -14,7 +14,7 @@ namespace {
 constexpr ptrdiff_t kMaxDrainedLocationCount = 1000;
 
 // A node without a view cannot rule out lost commits, but a history without a branch does.
-bool has_unused_data(const NodeReport& report, const History& history) {
+bool has_orphaned_data(const NodeReport& report, const History& history) {
   return report.quarantined_directory_count > 0 || report.has_unopened_data ||
          (report.may_hold_lost_commits && history.branch_version != 0) ||
          (report.storage && is_unused_copy(*report.storage, history));
@@ -29,7 +29,7 @@ bool is_replaced(const NodeInfo& node, const NodeRegistry& registry) {
 }
 
 void add_holder(const NodeInfo& node, ClusterState& state) {
-  std::vector<NodeInfo>& holders = state.unused_data_holders;
+  std::vector<NodeInfo>& holders = state.orphaned_data_holders;
   if (std::ranges::count(holders, node.id, &NodeInfo::id) == 0) holders.push_back(node);
 }
 
@@ -65,12 +65,12 @@ std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configurati
 
 }  // namespace
 
-void record_unused_data(const NodeRegistry& registry, ClusterState& state) {
-  std::vector<NodeInfo>& holders = state.unused_data_holders;
+void record_orphaned_data(const NodeRegistry& registry, ClusterState& state) {
+  std::vector<NodeInfo>& holders = state.orphaned_data_holders;
   std::erase_if(holders,
                 [&](const NodeInfo& node) { return registry.has_complete_report(node.id); });
   for (const auto& [id, record] : registry.get_records()) {
-    if (has_unused_data(record.report, state.history)) add_holder(record.report.node, state);
+    if (has_orphaned_data(record.report, state.history)) add_holder(record.report.node, state);
   }
   std::erase_if(holders, [&](const NodeInfo& node) { return is_replaced(node, registry); });
   std::ranges::sort(holders, {}, &NodeInfo::id);

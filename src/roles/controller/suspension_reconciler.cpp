@@ -1,4 +1,4 @@
-#include "roles/controller/suspension_review.h"
+#include "roles/controller/suspension_reconciler.h"
 
 #include <algorithm>
 
@@ -32,8 +32,8 @@ bool needs_salvage(const std::vector<StorageProgress>& copies) {
 
 }  // namespace
 
-void review_team_suspension(const Metadata& metadata, Version position,
-                            const NodeRegistry& registry, Random& random, ClusterState& state) {
+void reconcile_team_suspension(const Metadata& metadata, Version position,
+                               const NodeRegistry& registry, Random& random, ClusterState& state) {
   const TeamSuspension previous = state.team_suspension.value_or(TeamSuspension());
   if (position < previous.version) return;
   // The suspension must cover the teams that the salvage creates, because their seeds may fail to

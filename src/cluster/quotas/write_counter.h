@@ -9,7 +9,7 @@ namespace cirrus {
 
 // Collects a commit proxy's next TenantWritesMessage. The writes of light tenants without a storage
 // quota are not urgent, so they cause a message only every few seconds.
-class WriteTally {
+class WriteCounter {
  public:
   void add_writes(const TenantInfo& tenant, uint64_t byte_count) {
     const uint64_t total_bytes = byte_counts_[tenant.id] += byte_count;

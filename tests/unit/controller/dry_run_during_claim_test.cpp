@@ -4,10 +4,10 @@
 namespace cirrus::simulator {
 namespace {
 
-using ForecastDuringClaim = ClusterFixture;
+using DryRunDuringClaim = ClusterFixture;
 
 // A blocked recovery claims the register again and again, and here each claim lacks its majority.
-TEST_F(ForecastDuringClaim, DoesNotEndTheController) {
+TEST_F(DryRunDuringClaim, DoesNotEndTheController) {
   start_cluster({.machines = std::vector<MachineLayout>(3, {kAnyRole}), .coordinator_count = 3});
   Process& controller = cluster->find_role(RoleKind::controller);
   const ProcessList other_nodes = get_other_nodes({&controller});

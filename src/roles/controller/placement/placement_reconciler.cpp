@@ -1,4 +1,4 @@
-#include "roles/controller/placement/placement_review.h"
+#include "roles/controller/placement/placement_reconciler.h"
 
 #include <algorithm>
 
@@ -86,12 +86,12 @@ bool should_move_sequencer(const TransactionRoles& current, const TransactionRol
 
 }  // namespace
 
-bool PlacementReview::has_lost_replaceable_role(const ClusterView& view) const {
+bool PlacementReconciler::has_lost_replaceable_role(const ClusterView& view) const {
   return !std::ranges::all_of(list_replaceable_roles(view),
                               [&](const RoleInstance& instance) { return is_running(instance); });
 }
 
-bool PlacementReview::update_replaceable_roles(ClusterView& view) {
+bool PlacementReconciler::update_replaceable_roles(ClusterView& view) {
   const std::vector<RoleInstance> old_instances = list_replaceable_roles(view);
   for (const RoleInstance& instance : old_instances) {
     if (!is_running(instance)) registry_.record_fault(instance.node.id);
@@ -115,8 +115,8 @@ bool PlacementReview::update_replaceable_roles(ClusterView& view) {
          view.wrong_clock_nodes != old_wrong_clock_nodes;
 }
 
-void PlacementReview::update_instances(RoleKind kind, uint32_t count, Placement& placement,
-                                       std::vector<RoleInstance>& instances) {
+void PlacementReconciler::update_instances(RoleKind kind, uint32_t count, Placement& placement,
+                                           std::vector<RoleInstance>& instances) {
   std::erase_if(instances, [&](const RoleInstance& instance) { return !is_running(instance); });
   if (instances.size() > count) instances.resize(count);
   for (RoleInstance& instance : instances) {
@@ -129,22 +129,22 @@ void PlacementReview::update_instances(RoleKind kind, uint32_t count, Placement&
   }
 }
 
-void PlacementReview::update_singleton(RoleKind kind, Placement& placement,
-                                       std::optional<RoleInstance>& instance) {
+void PlacementReconciler::update_singleton(RoleKind kind, Placement& placement,
+                                           std::optional<RoleInstance>& instance) {
   std::vector<RoleInstance> instances;
   if (instance) instances.push_back(*instance);
   update_instances(kind, 1, placement, instances);
   instance = instances.empty() ? std::nullopt : std::optional(instances.front());
 }
 
-bool PlacementReview::is_running(const RoleInstance& instance) const {
+bool PlacementReconciler::is_running(const RoleInstance& instance) const {
   if (!registry_.is_alive(instance.node.id)) return false;
   const NodeRecord& record = *registry_.find_node(instance.node.id);
   const RoleHealth* health = record.find_role(instance.service);
   return record.report.node == instance.node && (health == nullptr || !health->failure);
 }
 
-bool PlacementReview::is_isolated(const RoleInstance& proxy) {
+bool PlacementReconciler::is_isolated(const RoleInstance& proxy) {
   const NodeRecord* record = registry_.find_node(proxy.node.id);
   const RoleHealth* health = record == nullptr ? nullptr : record->find_role(proxy.service);
   if (health == nullptr || health->suspected_nodes.empty()) {
@@ -165,21 +165,21 @@ bool PlacementReview::is_isolated(const RoleInstance& proxy) {
   return true;
 }
 
-Placement PlacementReview::make_placement(const ClusterView& view) const {
+Placement PlacementReconciler::make_placement(const ClusterView& view) const {
   Placement placement(registry_, view.state.configuration, controller_);
   add_generation_roles(view, placement);
   return placement;
 }
 
-Result<GenerationRoles> PlacementReview::propose_roles(const ClusterView& view) {
+Result<GenerationRoles> PlacementReconciler::propose_roles(const ClusterView& view) {
   return Placement(registry_, view.state.configuration, controller_).place_generation(random_);
 }
 
-void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
+void PlacementReconciler::record_failed_nodes(const ClusterView* previous_view) {
   if (previous_view != nullptr) {
     initial_penalties_[previous_view->controller] = kDeadNodePenalty;
-    for (const NodeDuty& duty : list_duties(*previous_view)) {
-      initial_penalties_[duty.node.address] = kDeadNodePenalty;
+    for (const RoleAssignment& assignment : list_role_assignments(*previous_view)) {
+      initial_penalties_[assignment.node.address] = kDeadNodePenalty;
     }
   }
   for (const auto& [id, record] : registry_.get_records()) {
@@ -194,7 +194,7 @@ void PlacementReview::record_failed_nodes(const ClusterView* previous_view) {
 
 // A recovery interrupts the commits, and a node that has failed may fail again. Its return
 // therefore moves roles only if they lack CPU time where they are.
-bool PlacementReview::is_move_justified(const ClusterView& view, const Placement& current) {
+bool PlacementReconciler::is_move_justified(const ClusterView& view, const Placement& current) {
   const bool has_busy_node = std::ranges::any_of(list_generation_nodes(view), [&](NodeId node) {
     const NodeRecord* record = registry_.find_node(node);
     return record != nullptr && record->is_busy && current.is_shared(node);
@@ -216,7 +216,7 @@ bool PlacementReview::is_move_justified(const ClusterView& view, const Placement
          as_at_start.get_cost().contention < running.get_cost().contention;
 }
 
-std::optional<Fault> PlacementReview::find_recovery_reason(const ClusterView& view) {
+std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView& view) {
   for (const auto& [suspect, accusers] : accusers_) {
     if (accusers.size() < 2) continue;
     return Fault{fmt::format("read version proxies on {} nodes cannot reach node {}",

@@ -1,4 +1,4 @@
-#include "roles/controller/placement/reachability_review.h"
+#include "roles/controller/placement/reachability_reconciler.h"
 
 #include "base/probe.h"
 #include "roles/controller/failure_detection/link_check.h"
@@ -12,12 +12,12 @@ constexpr int kMaintenanceIntervalsPerCheck = 4;
 constexpr size_t kStorageNodesPerCheck = 8;
 
 // Checks the links of one role.
-class ReachabilityReview {
+class ReachabilityReconciler {
  public:
-  ReachabilityReview(const ControllerContext& context, const PlacementReview& review,
-                     ClusterView& view, RoleKind kind)
+  ReachabilityReconciler(const ControllerContext& context, const PlacementReconciler& reconciler,
+                         ClusterView& view, RoleKind kind)
       : context_(context),
-        review_(review),
+        reconciler_(reconciler),
         view_(view),
         kind_(kind),
         instance_(kind == RoleKind::distributor ? view.distributor : view.rate_limiter) {}
@@ -127,13 +127,13 @@ class ReachabilityReview {
   }
 
   Result<RoleInstance> propose_instance() const {
-    Placement placement = review_.make_placement(view_);
+    Placement placement = reconciler_.make_placement(view_);
     placement.raise_penalties(failure_counts_);
     return placement.place_stateless_role(kind_, context_.runtime.get_random());
   }
 
   const ControllerContext& context_;
-  const PlacementReview& review_;
+  const PlacementReconciler& reconciler_;
   const ClusterView& view_;
   RoleKind kind_;
   std::optional<RoleInstance>& instance_;
@@ -146,10 +146,11 @@ class ReachabilityReview {
 
 }  // namespace
 
-Task<> move_unreachable_roles(const ControllerContext& context, const PlacementReview& review,
-                              ClusterView& view, std::function<void()> publish_view) {
-  ReachabilityReview distributor(context, review, view, RoleKind::distributor);
-  ReachabilityReview rate_limiter(context, review, view, RoleKind::rate_limiter);
+Task<> move_unreachable_roles(const ControllerContext& context,
+                              const PlacementReconciler& reconciler, ClusterView& view,
+                              std::function<void()> publish_view) {
+  ReachabilityReconciler distributor(context, reconciler, view, RoleKind::distributor);
+  ReachabilityReconciler rate_limiter(context, reconciler, view, RoleKind::rate_limiter);
   co_await race(distributor.run_checks(publish_view), rate_limiter.run_checks(publish_view));
 }
 
