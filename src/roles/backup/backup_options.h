@@ -17,7 +17,7 @@ struct BackupOptions {
   // One task combines this many streams into its objects.
   size_t streams_per_task = 16;
   // A snapshot pass runs one task for each team, up to this count.
-  size_t max_snapshot_task_count = 32;
+  size_t max_snapshot_task_count = 96;
   // A step of a clone or an export returns about this much of rows, and as much of mutations.
   size_t tenant_copy_step_bytes = 2 * kMebibyte;
 

@@ -3,34 +3,42 @@
 #include <set>
 
 #include "cluster/status/cluster_health.h"
-#include "protocol/controller_messages.h"
 
 namespace cirrus::backup {
 namespace {
 
 constexpr Duration kRefreshInterval = 5s;
 constexpr Duration kAvoidanceDuration = 30s;
+// One node that copied the streams of 95 teams lagged by 10 s (journal/fleet.md).
+constexpr size_t kTeamsPerWorker = 16;
 
-std::vector<Address> select_workers(const std::vector<NodeStatus>& nodes, const ClusterView& view) {
+}  // namespace
+
+std::vector<Address> select_workers(const std::vector<NodeStatus>& nodes, const ClusterView& view,
+                                    size_t team_count) {
   std::set<NodeId> busy_nodes;
+  std::set<NodeId> proxy_nodes;
   for (const RoleAssignment& assignment : list_role_assignments(view)) {
-    const bool is_light = assignment.kind == RoleKind::coordinator ||
-                          assignment.kind == RoleKind::distributor ||
-                          assignment.kind == RoleKind::rate_limiter;
-    if (assignment.is_current && !is_light) busy_nodes.insert(assignment.node.id);
+    const RoleKind kind = assignment.kind;
+    const bool is_light = kind == RoleKind::coordinator || kind == RoleKind::distributor ||
+                          kind == RoleKind::rate_limiter;
+    if (!assignment.is_current || is_light) continue;
+    (kind == RoleKind::read_version_proxy ? proxy_nodes : busy_nodes).insert(assignment.node.id);
   }
   std::vector<Address> workers;
+  std::vector<Address> proxies;
   for (const NodeStatus& status : nodes) {
     const NodeInfo& node = status.report.node;
     if (status.is_alive && !status.is_suspect && status.report.capabilities.stateless &&
         !busy_nodes.contains(node.id) && !view.state.configuration.is_drained(node.id)) {
-      workers.push_back(node.address);
+      (proxy_nodes.contains(node.id) ? proxies : workers).push_back(node.address);
     }
+  }
+  for (const Address& proxy : proxies) {
+    if (workers.size() * kTeamsPerWorker < team_count) workers.push_back(proxy);
   }
   return workers;
 }
-
-}  // namespace
 
 TaskDispatcher::TaskDispatcher(RoleContext context)
     : context_(context), tasks_(context.runtime.get_scheduler()) {
@@ -58,7 +66,9 @@ Task<> TaskDispatcher::refresh_workers() {
     auto call = context_.transport.call({context_.views.get()->controller, kControllerService},
                                         ListNodesRequest{});
     const Result<ListNodesReply> reply = co_await call.get_result(kRefreshInterval);
-    if (reply.is_ok()) workers_ = select_workers(reply->nodes, *context_.views.get());
+    if (!reply.is_ok()) continue;
+    workers_ = select_workers(reply->nodes, *context_.views.get(),
+                              context_.metadata.get_metadata().get_teams().size());
   }
 }
 

@@ -3,12 +3,17 @@
 #include <map>
 
 #include "cluster/role.h"
+#include "protocol/controller_messages.h"
 #include "roles/backup/task_messages.h"
 
 namespace cirrus::backup {
 
-// Spreads tasks over the live stateless nodes that have no role on the transaction path. Without
-// such a node, the manager's own node runs them.
+// Returns the live stateless nodes that have no role on the transaction path. If they are too few
+// for `team_count`, nodes of read version proxies follow, because each delays only its own clients.
+std::vector<Address> select_workers(const std::vector<NodeStatus>& nodes, const ClusterView& view,
+                                    size_t team_count);
+
+// Spreads tasks over the workers. Without one, the manager's own node runs them.
 class TaskDispatcher {
  public:
   explicit TaskDispatcher(RoleContext context);

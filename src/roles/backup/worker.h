@@ -20,7 +20,7 @@ class Worker {
 
  private:
   static constexpr size_t kMaxMutationTaskCount = 4;
-  static constexpr size_t kMaxPageTaskCount = 2;
+  static constexpr size_t kMaxPageTaskCount = 6;
 
   struct MutationTask;
 
