@@ -200,3 +200,54 @@ the disk for 500 GB nor the cores for 1,000,000 transactions/s from 1,984 proces
 | 20 machines of one core | Do the steps work on separate machines: the S3 gateways, each fault, the replacement of a machine and the reports? |
 | The fleet, first run | Where does the time go in loading, at 250,000/s and at the highest rate, and what fails first? |
 | The fleet, second run | Does the final code meet the six goals for latency, faults, restore and rate? |
+| 18, then 23 small machines | Do reading ahead and the use of several commit proxies speed up a restore at real round trips? On one machine the store answers at once. |
+
+## The first run
+
+[Where the time goes](where-the-time-goes.md) has its table. It took 336 core-hours, and the rehearsal 2.4.
+
+- **A bulk load adds no commit proxy.** With the defaults it ran at 100 to 150 MB/s through one. With 14 configured proxies it ran at 270 to 400 MB/s, and with 26 at 420 MB/s.
+- **A mistake of the method.** A second benchmark began while the first was still stuck in the overloaded team. Both wrote the same keys, and reported 34 repeated writes. All were
+  in that team's tenant, and none preceded the overlap. The later audit of 14 million writes, and the record of 13,410 commits through all faults, found no error.
+- A collapsed benchmark prints no report, because it never drains. Stopping all client processes and continuing one machine every 0.4 s drained it: each needed about 2 s.
+
+| Fault, without a backup | Load | Gap for half of the client machines (s) |
+|---|---|---|
+| Power loss; pause; partition of a log machine | 250,000/s | 1.39; 0.95; 0.96 |
+| None: a log's machine with much steal seemed silent | 250,000/s | 1.42 |
+| An availability zone is cut off for 35 s | 125,000/s | 1.40 |
+
+These role counts and intervals ran for 11 s each at 250,000/s, in this order, with one resolver and no backup:
+
+| Commit proxies, read version proxies, log groups | Other change | Read-only; writing p50 (ms) | Mean confirmation; logging (ms) |
+|---|---|---|---|
+| 4, 27, 1 | | 42; 201 | 28; 95 |
+| 4, 27, 1 | Read version batches 6 ms apart | 36; 135 | 22; 56 |
+| 4, 27, 1 | 32 open commit batches instead of 8 | 51; 193 | 35; 110 |
+| 4, 27, 3 | | 23; 87 | 6; 27 |
+| 10, 21, 1 | | 37; 126 | 27; 63 |
+| 10, 21, 1 | 32 open commit batches | 51; 164 | 31; 88 |
+| 4, 14, 1 | | 33; 106 | 19; 49 |
+
+### The backup's workers
+
+The snapshot pass copied 300 MB/s on the idle fleet, with 32 tasks and two on each worker. A task waits for each page and each upload, so it copies about 10 MB/s.
+With one task for each team and six on each worker, the same cluster copied 490 to 600 MB/s until the tasks began to end, and the busiest S3 machines were full.
+
+Under load, read version proxies take every free stateless machine, so the manager's node ran all tasks. It received 60 MB/s, and lagged by 7 to 10 s. Nodes of read version proxies now
+become workers, up to one worker for each 16 teams. Those of commit proxies do not, because every version would wait for them. Keeping stateless machines free for the backup was rejected: the proxies
+need them more.
+
+### The speed of a restore
+
+On the fleet a restore wrote 5 to 28 MB/s beside other load, against 100 MB/s on one machine. It reads each object of 8 MB with three requests in sequence, and sends all commits to one proxy.
+On a small cluster that proxy's window of 4 MB was full: commits waited 139 ms in its queue, and took 120 ms more. Two changes were timed alternately with the old command, in seconds:
+
+| Cluster | Old | Reading four objects ahead | Another commit proxy after each MiB | Both |
+|---|---|---|---|---|
+| One commit proxy with up to 50% steal, 987 MB, a running backup | 42.3; 31.5; 29.8 | 27.7; 20.0; 37.5 | | |
+| The proxy on another machine, no backup | 25.2; 25.0; 35.4 | 30.4; 30.2; 15.2 | | |
+| Five commit proxies, 664 MB | 23.6; 18.6; 17.1 | Not run | 22.8; 22.4; 19.7 | 15.4; 14.0; 12.8 |
+
+**Neither change gains anything measurable alone**, because the other limit remains. Together they gave 1.3 to 1.5 times the rate, which is still only 43 to 52 MB/s. More bytes in flight were not tried:
+with one proxy they would only be refused. In the first row the backup lost its window, because its one worker did not keep up with the restore's writes.

@@ -8,6 +8,8 @@ namespace {
 
 // The mutations of this many manifests are read together, which hides the latency of the store.
 constexpr size_t kManifestGroupSize = 32;
+// Each object of pages takes three reads in sequence, so several overlap with the writes.
+constexpr size_t kPageReadCount = 4;
 constexpr size_t kReadBytes = 8 * kMebibyte;
 
 template <typename List>
@@ -23,26 +25,19 @@ class Replay {
          std::span<const TenantId> sorted_tenants, ReplayTarget& target)
       : repository_(repository), plan_(plan), tenants_(sorted_tenants), target_(target) {}
 
-  Task<Status> apply_pages(const PageObject& pages) {
+  // Starts to read the pages. A later call of either function applies them.
+  Task<Status> add_pages(const PageObject& pages) {
     CIRRUS_ASSERT(pages.newest_version <= plan_.version);
     if (!has_tenant_keys(pages.range)) co_return Status();
-    const Result<Bytes> description = co_await read_description(repository_, pages.object);
-    CIRRUS_CO_RETURN_IF_ERROR(description);
-    const Result<PageTable> table = deserialize<PageTable>(*description);
-    CIRRUS_CO_RETURN_IF_ERROR(table);
-    KeyRange range{{}, pages.range.begin};
-    for (const PageBound& page : table->pages) {
-      range = {range.end, page.end_key};
-      page_versions_.add_page(range, page.version);
-    }
-    std::vector<const DataObject*> objects{&pages.object};
-    const auto blocks = co_await find_blocks(repository_, std::move(objects), tenants_);
-    CIRRUS_CO_RETURN_IF_ERROR(blocks);
-    co_return co_await apply_blocks(*blocks, &Replay::apply_row_block);
+    PageRead& read = page_reads_.emplace_back(pages, repository_.get_runtime().get_scheduler());
+    read.task.spawn(store_result(read_pages(read), read.status));
+    co_return co_await apply_pages(kPageReadCount - 1);
   }
 
   // Applies and removes the first `count` manifests.
   Task<Status> apply_mutations(std::deque<Manifest>& manifests, size_t count) {
+    const Status page_status = co_await apply_pages(0);
+    CIRRUS_CO_RETURN_IF_ERROR(page_status);
     std::vector<const DataObject*> objects;
     for (size_t index = 0; index < count; ++index) {
       for (const DataObject& object : manifests[index].mutation_objects) objects.push_back(&object);
@@ -56,28 +51,75 @@ class Replay {
     std::ranges::stable_sort(*blocks, {}, [](const LocatedBlock& block) {
       return std::pair(block.entry.tenant, block.entry.first_version);
     });
-    const Status status = co_await apply_blocks(*blocks, &Replay::apply_mutation_block);
+    const Status status = co_await apply_mutation_blocks(*blocks);
     page_versions_.merge_pages(manifests[count - 1].end_version);
     for (; count > 0; --count) manifests.pop_front();
     co_return status;
   }
 
  private:
-  using BlockHandler = Task<Status> (Replay::*)(TenantId, BytesView);
+  struct PageRead {
+    PageRead(PageObject page_object, Scheduler& scheduler)
+        : pages(std::move(page_object)), task(scheduler) {}
+
+    PageObject pages;
+    PageTable table;
+    std::vector<LocatedBlock> blocks;
+    std::vector<Bytes> contents;  // Of `blocks`.
+    std::optional<Status> status;
+    TaskGroup task;
+  };
 
   bool has_tenant_keys(const KeyRange& range) const {
     const auto tenant = std::ranges::lower_bound(tenants_, get_tenant_of_key(range.begin));
     return tenant != tenants_.end() && make_absolute_key(*tenant, {}) < range.end;
   }
 
-  Task<Status> apply_blocks(std::span<const LocatedBlock> remaining, BlockHandler apply_block) {
+  Task<Status> read_pages(PageRead& read) const {
+    const Result<Bytes> description = co_await read_description(repository_, read.pages.object);
+    CIRRUS_CO_RETURN_IF_ERROR(description);
+    Result<PageTable> table = deserialize<PageTable>(*description);
+    CIRRUS_CO_RETURN_IF_ERROR(table);
+    read.table = *std::move(table);
+    std::vector<const DataObject*> objects{&read.pages.object};
+    auto blocks = co_await find_blocks(repository_, std::move(objects), tenants_);
+    CIRRUS_CO_RETURN_IF_ERROR(blocks);
+    read.blocks = *std::move(blocks);
+    Result<std::vector<Bytes>> contents = co_await read_blocks(repository_, read.blocks);
+    CIRRUS_CO_RETURN_IF_ERROR(contents);
+    read.contents = *std::move(contents);
+    co_return Status();
+  }
+
+  // Applies the oldest reads in order, until `remaining_count` are left.
+  Task<Status> apply_pages(size_t remaining_count) {
+    for (; page_reads_.size() > remaining_count; page_reads_.pop_front()) {
+      PageRead& read = page_reads_.front();
+      co_await read.task.join();
+      CIRRUS_ASSERT(read.status.has_value());
+      CIRRUS_CO_RETURN_IF_ERROR(*read.status);
+      KeyRange range{{}, read.pages.range.begin};
+      for (const PageBound& page : read.table.pages) {
+        range = {range.end, page.end_key};
+        page_versions_.add_page(range, page.version);
+      }
+      for (size_t index = 0; index < read.blocks.size(); ++index) {
+        const Status status =
+            co_await apply_row_block(read.blocks[index].entry.tenant, read.contents[index]);
+        CIRRUS_CO_RETURN_IF_ERROR(status);
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> apply_mutation_blocks(std::span<const LocatedBlock> remaining) {
     while (!remaining.empty()) {
       const std::span<const LocatedBlock> blocks = take_blocks(remaining, kReadBytes);
       const Result<std::vector<Bytes>> contents = co_await read_blocks(repository_, blocks);
       CIRRUS_CO_RETURN_IF_ERROR(contents);
       for (size_t index = 0; index < blocks.size(); ++index) {
         const Status status =
-            co_await (this->*apply_block)(blocks[index].entry.tenant, (*contents)[index]);
+            co_await apply_mutation_block(blocks[index].entry.tenant, (*contents)[index]);
         CIRRUS_CO_RETURN_IF_ERROR(status);
       }
     }
@@ -106,6 +148,7 @@ class Replay {
   std::span<const TenantId> tenants_;
   ReplayTarget& target_;
   PageVersions page_versions_;
+  std::deque<PageRead> page_reads_;
 };
 
 }  // namespace
@@ -131,7 +174,7 @@ Task<Status> replay_tenants(const Repository& repository, RestorePlan plan,
     }
     if (manifest->sequence > plan.pass.last_sequence) manifest->page_objects.clear();
     for (const PageObject& pages : manifest->page_objects) {
-      const Status status = co_await replay.apply_pages(pages);
+      const Status status = co_await replay.add_pages(pages);
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
     trailing_manifests.push_back(*std::move(manifest));

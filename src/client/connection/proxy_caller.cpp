@@ -36,6 +36,14 @@ std::optional<size_t> ProxyCaller::choose_instance() {
   return index_;
 }
 
+// One commit proxy has only a few MiB in flight, which would limit a bulk writer.
+void ProxyCaller::record_sent_bytes(size_t byte_count) {
+  sent_byte_count_ += byte_count;
+  if (sent_byte_count_ >= kMebibyte && instance_count_ > 1) {
+    set_hash_seed(transport_.get_runtime().get_random().draw_bits());
+  }
+}
+
 Task<> ProxyCaller::move_to_another_instance() {
   if (get_instances().empty() || std::exchange(is_moving_, true)) co_return;
   const uint64_t hash_seed = transport_.get_runtime().get_random().draw_bits();
@@ -49,6 +57,7 @@ Task<> ProxyCaller::move_to_another_instance() {
 void ProxyCaller::set_hash_seed(uint64_t hash_seed) {
   hash_seed_ = hash_seed;
   service_ = 0;
+  sent_byte_count_ = 0;
 }
 
 // Rendezvous hashing of the addresses lets a client keep its connection across a recovery. No

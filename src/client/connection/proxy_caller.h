@@ -24,6 +24,8 @@ class ProxyCaller {
 
   // Returns the index of the instance to use, or nothing if the view lists none.
   std::optional<size_t> choose_instance();
+  // Counts a request to the chosen instance. After each MiB, the next choice is drawn again.
+  void record_sent_bytes(size_t byte_count);
   // Draws another instance, and uses it once its node has answered. No request thus waits for the
   // handshake, which takes seconds in a connection storm.
   Task<> move_to_another_instance();
@@ -108,6 +110,7 @@ class ProxyCaller {
   rpc::ServiceId service_ = 0;
   Instant choice_time_;
   uint32_t turn_count_ = 0;
+  size_t sent_byte_count_ = 0;  // Since the last draw.
   bool is_moving_ = false;
   PeerSelector selector_{options_.proxy_avoidance_time};
   HashSet<rpc::ServiceId> checked_services_;

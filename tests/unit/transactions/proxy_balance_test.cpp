@@ -86,6 +86,36 @@ TEST(ProxyBalance, ReadVersionsSpreadEvenlyInTheNextGeneration) {
   EXPECT_LT(measure_largest_share<ReadVersionRequest>(RoleKind::read_version_proxy), kMaxShare);
 }
 
+Task<Status> write_large_value(Transaction& transaction) {
+  transaction.set("key", Bytes(100'000, 'v'));
+  co_return Status();
+}
+
+// The commits take fewer turns than a client with small commits keeps its proxy for.
+Task<> write_large_values(Database& database) {
+  for (int index = 0; index < 100; ++index) {
+    const Status status =
+        co_await run_transaction(database, database.get_default_tenant(), write_large_value);
+    EXPECT_TRUE(status.is_ok());
+  }
+}
+
+TEST(ProxyBalance, OneBulkWriterUsesSeveralCommitProxies) {
+  MessageTap tap;
+  std::map<rpc::ServiceId, int> request_counts;
+  tap.subscribe<CommitRequest>(TapPoint::request_received,
+                               [&](const auto& call) { ++request_counts[call.service]; });
+  ClusterOptions options{.configuration = {.commit_proxy_count = kProxyCount}, .tap = &tap};
+  options.machines.insert(options.machines.end(), kProxyCount, {kStatelessOnly});
+  SimulatedCluster cluster(1, std::move(options));
+  ASSERT_TRUE(cluster.wait_until_fully_replicated().is_ok());
+  Process& client = cluster.get_world().add_process("client");
+  request_counts.clear();
+  client.spawn(write_large_values(cluster.open_database(client)));
+  cluster.get_world().run_for(10s);
+  EXPECT_GE(request_counts.size(), 3U);
+}
+
 TEST(ProxyBalance, BusyReadVersionProxiesRedirectTheirExcessClients) {
   MessageTap tap;
   std::map<rpc::ServiceId, int> request_counts;
