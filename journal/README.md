@@ -106,6 +106,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Calibrating the simulator's cost model](cost-model.md)
 - [What the fixes since 0.2.0 cost in throughput and recovery time](cost-of-fixes.md)
 - [Scaling to a fleet](fleet.md)
+- [Where the time goes on the fleet](where-the-time-goes.md)
 - [Measuring FoundationDB with the same client code](measuring-foundationdb.md)
 - [Measuring on the slice, and a budget for moves](slice.md)
 
