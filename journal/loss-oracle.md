@@ -44,8 +44,11 @@ If the first copy of a new team is damaged only outside its rows (1 of 600 seeds
 | The copies waited until the deadline (3 of 2,000 `restore`). | The register listed a generation whose logs every snapshot had deleted. The listing advised `--without-logs`, but the simulated operator looked for that advice only before its first command. | The operator follows it. The oracle still rejects the loss of a row that a present log holds. |
 | The same, after a restart during the command (1 of 300 later `restore` seeds). | A second `recover` said that every team had a replica, because waiting copies are complete. The first had advised ids that accept nothing. | `recover` plans for a team that has not resumed, and advises `--without-logs`. The operator also acts on a suspended team. |
 
+A second model reviewed the operator's change by reading, and accepted it: the advice is followed only after the listing has been checked.
+
 ## What it does not check
 
+- The operator gives up the logs whenever a copy waits for them. A needless wait therefore fails a seed only if the resulting plan loses a row.
 - A loss that names a tenant permits the loss of any earlier row of it that no present disk holds. The listed number of seconds is not compared.
 - Quarantined copies count as present only with their `former-copy` file, and the rows of dropped ranges only as the base of later commits.
 - Logs count for a copy if they continue its own stream, or all streams. The second case covers [moved rows](moved-rows.md).

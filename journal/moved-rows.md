@@ -49,10 +49,10 @@ Reading the scanner for that case showed a second loss: it read each stream from
 A stream now has one scan for each readable interval. Tests: `StaggeredRestoreOfMoves.*`.
 
 An interval before a gap may have no control for a key, and the metadata does not describe it. The copy then tells: rows that it has not dropped are in its own stream, and a
-continuation stores the stream of its last batch (`continued_stream`). Without that, an interrupted continuation would predict less than the accepted plan.
+continuation stores the stream of its last batch (`last_stream`). Without that, an interrupted continuation would predict less than the accepted plan.
 
 The new requests shifted the random backoff in `UnconfirmedLogOnFullDisk`, and its five cases failed. The fixture waited 10 ms if a first `status` showed a phase before `recruit`, and then
-asserted on three further ones, so a new attempt could begin after the first. It now asserts the same on the one that it has checked. The first guess, the bytes of `continued_stream`, was wrong.
+asserted on three further ones, so a new attempt could begin after the first. It now asserts the same on the one that it has checked. The first guess, the bytes of `last_stream`, was wrong.
 
 ### Former copies
 
@@ -76,6 +76,23 @@ team stayed blocked (2 of 400 `lost-disks` seeds). The choice now compares two c
 
 The copy of an abandoned team went into quarantine without a description, so a second loss emptied its rows (`AbandonedLastCopy.*`). It is now a former copy too. Describing it only while
 its ranges lack replicas would cost a round of confirmations, and each new team lacks them at that time.
+
+Seed 770298 of the wider `restore` scenario lost rows through a copy that a checkpoint of its own team replaced. It had the only rows of a moved range, whose team a first plan had left blocked.
+That plan replaced another team, so the node quarantined the copy instead of waiting for a confirmation. Every quarantined intact copy now has a description (`TrimmedSourceOfAMove.*`).
+
+One damaged block made a whole former copy unusable. The node now extracts its readable rows into a new former copy (`DamagedLastCopy.SuppliesItsReadableRows`). Scanning before the first plan would
+read every quarantined copy in full, so the damage is still found at its use, and needs a second `recover`. `DamagedLastFormerCopy.SeedsNoTeam` required an empty listing, and now one without the damaged row.
+
+### Dropped rows without metadata
+
+A seed drops outdated rows too, so dropped rows ranked last if a salvage may have dropped them. Without the metadata, that held after any recovery from restarted logs, and an older copy won
+(`LeavesRowsThatPrecedeAnOlderCopyIfAllLogsAreLost`). A copy now stores `last_stream` with each drop of current rows, and those rank by their version.
+
+### Logs of a team without a complete copy
+
+The same seed showed a continuation that failed on a trimmed log. A destination on old disks follows its stream without the rows that it once fetched, and so released the logs that continue them.
+If the operator accepted another loss of that team minutes later, those logs were in quarantine (`BlockedDestination.*`). A team without a complete member now retains its logs, as one that is down does.
+The cost is the same too: its log disks fill until a copy returns or the loss is accepted. Continuing the rows in the first plan would not cover the time before that plan.
 
 ### Slow disks
 

@@ -92,5 +92,5 @@ because its disk shows the rows as a current copy until then. The space of a mov
 - The plan predicts the later shard controls of a replay from the metadata, and a trim of returned logs only for a copy that has reached the fork. A wrong prediction voids it.
 - From reading: if an old log ends within a copy's unconfirmed batches, committing up to the newest version makes that copy keep all of them. The plan is then void before any log is given up.
 - A tenant that was created in the last 250 ms before a power loss may be in no file. A copy persists it only after the read window of 5 s, which the delay of the files exceeds from about 475,000 tenants on.
-- Moved rows still rank last if the metadata is lost, or they precede its last salvage, and a recovery that may have lost commits precedes their move.
+- Moved rows that 0.3.0 has dropped rank last if the metadata is lost, or they precede its last salvage, and a recovery that may have lost commits precedes their move. That release did not store why it dropped them.
 - The files `salvage_*`, the `Salvage` delta and several tests keep their former names.

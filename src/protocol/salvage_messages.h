@@ -20,10 +20,11 @@ struct HeldRange {
   bool is_complete = false;
   // If not 0, the range left the team at this version, and the rows are those of that version.
   Version dropped_version = 0;
-  // If a plan has continued the dropped rows, the stream that it read last.
-  std::optional<StreamId> continued_stream;
+  // The stream that had the mutations of the dropped rows until then. Unset if they may be older
+  // than `dropped_version`, as after a salvage, or if an earlier release has dropped them.
+  std::optional<StreamId> last_stream;
   CIRRUS_FIELDS((1, range), (2, is_owned), (3, is_complete), (5, dropped_version),
-                (6, continued_stream));
+                (6, last_stream));
 };
 
 // A node's copy of a team's data, at its committed version.

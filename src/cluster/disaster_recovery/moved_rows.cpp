@@ -70,7 +70,7 @@ std::vector<KeyRange> split_at_moves(const KeyRange& range, const Metadata& meta
 StreamId find_last_stream(const CopyDescription& copy, BytesView key, Version version) {
   for (const HeldRange& held : copy.ranges) {
     if (!held.is_complete || !held.range.contains(key)) continue;
-    if (held.dropped_version == version + 1) return held.continued_stream.value_or(kNoTeam);
+    if (held.dropped_version == version + 1) return held.last_stream.value_or(kNoTeam);
     if (held.dropped_version == 0 && copy.point.version == version) return copy.team;
   }
   return kNoTeam;

@@ -238,7 +238,13 @@ RowVersion SalvageSources::get_range_version(const HeldRange& held,
                             (version == copy_version.shared_version ||
                              (version <= newest_version_ && are_later_commits_in_streams(version)));
   if (is_moved && (version < copy_version.shared_version || is_continued)) return {version, true};
-  return {0, false, dropped_version};
+  // A later salvage may have abandoned some of their commits, so they are not exact. The pending
+  // one has not decided on the versions after its fork.
+  const bool is_abandoned =
+      version <= forced_timeline_.get_fork_version(std::nullopt) && history_.is_lost(version);
+  const bool is_age_known =
+      held.last_stream.has_value() && version < copy_version.shared_version && !is_abandoned;
+  return {is_age_known ? version : 0, false, dropped_version};
 }
 
 RangeMap<RangeSource> SalvageSources::find_sources(bool includes_following) const {

@@ -13,8 +13,22 @@ const StorageProgress* find_progress(const NodeRegistry& registry, NodeId node, 
   return progress && progress->team == team ? &*progress : nullptr;
 }
 
+// Whether members follow the stream, but each lacks an owned range. A recovery plan may then need
+// the versions that they have passed, for older rows of that range on another team.
+bool follows_without_rows(const Team& team, const NodeRegistry& registry) {
+  bool has_open_copy = false;
+  for (const TeamMember& member : team.members) {
+    const StorageProgress* progress = find_progress(registry, member.node.id, team.id);
+    if (member.is_released() || progress == nullptr) continue;
+    if (progress->has_complete_copy) return false;
+    has_open_copy |= progress->applied_version > 0;
+  }
+  return has_open_copy;
+}
+
 Version compute_team_trim_version(const Team& team, const NodeRegistry& registry) {
-  Version trim_version = std::numeric_limits<Version>::max();
+  Version trim_version = follows_without_rows(team, registry) ? team.created_version - 1
+                                                              : std::numeric_limits<Version>::max();
   for (const TeamMember& member : team.members) {
     if (member.is_released()) continue;
     const StorageProgress* progress = find_progress(registry, member.node.id, team.id);

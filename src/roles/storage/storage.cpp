@@ -38,6 +38,7 @@ class StorageNode final : public StorageRole {
     tasks_.spawn(follow_memberships());
     tasks_.spawn(continue_former_copies(host_));
     tasks_.spawn(builder_.delete_aborted_transfers());
+    tasks_.spawn(repairer_.repair_former_copies());
     tasks_.spawn(repairer_.monitor_conversion_space());
     co_return Status();
   }

@@ -18,6 +18,7 @@ class ForcedRecovery : public testing::Test {
                      Duration delay = kPersistenceDelay) {
     ClusterOptions options = make_cluster_options(storage_count);
     options.machines.insert(options.machines.end(), 4, {kLogOnly});
+    options.engine = engine;
     options.configuration.log_group_count = log_group_count;
     options.roles.log->cache_bytes = 256 * kKibibyte;  // The cache also serves trimmed entries.
     options.roles.distributor->max_moves_per_team = 0;
@@ -141,6 +142,7 @@ class ForcedRecovery : public testing::Test {
     EXPECT_EQ(describe(compare_replicas(*cluster, 60s)), "ok");
   }
 
+  EngineKind engine = EngineKind::model;  // For start_cluster().
   std::optional<SimulatedCluster> cluster;
   std::vector<Bytes> names{"default"};
   std::map<Process*, DiskImage> snapshots;

@@ -275,6 +275,48 @@ TEST_F(AbandonedLastCopy, SuppliesItsRowsFromTheQuarantine) {
   EXPECT_EQ(read_values(), make_values("old"));
 }
 
+// One table block of the default tenant is damaged in the former copy.
+class DamagedLastCopy : public QuarantinedLastCopy {
+ protected:
+  void SetUp() override {
+    engine = EngineKind::native;
+    start_cluster(6);
+    for (size_t index = 0; index < 100; ++index) {
+      const Status status = cluster->set_value(fmt::format("row{:02}", index), make_value(index));
+      ASSERT_EQ(describe(status), "ok");
+    }
+    run_for(kPersistenceDelay);
+    ASSERT_NO_FATAL_FAILURE(transfer_holder());
+    ASSERT_NO_FATAL_FAILURE(crash_other_nodes());
+    restart_teammates();
+    ASSERT_GT(damage_quarantined_value(make_value(50)), 0);
+  }
+
+  static Bytes make_value(size_t index) { return Random(index).draw_bytes(4000); }
+
+  // Returns the count of damaged files.
+  size_t damage_quarantined_value(const Bytes& value) {
+    SimulatedFileSystem file_system(holder->get_device());
+    return std::ranges::count_if(holder->get_device().image.list_files(), [&](const auto& path) {
+      if (!path.starts_with(kQuarantinePrefix)) return false;
+      const auto file = *file_system.open_file(path, OpenMode::existing);
+      const size_t offset = file->read(0, kMebibyte)->find(value.substr(2000, 16));
+      return offset != Bytes::npos && file->write(offset, "damaged!").is_ok();
+    });
+  }
+};
+
+TEST_F(DamagedLastCopy, SuppliesItsReadableRows) {
+  ASSERT_EQ(describe(run_recover()), "ok");
+  // The first member of the new team can serve the extracted rows only after another plan.
+  ASSERT_EQ(describe(run_recover()), "ok");
+  accept_losses();
+  EXPECT_EQ(read_values(), make_values("old"));
+  EXPECT_EQ(*cluster->get_value("row10"), make_value(10));
+  EXPECT_EQ(*cluster->get_value("row50"), std::nullopt);
+  EXPECT_EQ(*cluster->get_value("row90"), make_value(90));
+}
+
 // The description of the former copy is intact, so a salvage chooses it.
 class UnreadableLastCopy : public QuarantinedLastCopy {
  protected:

@@ -7,6 +7,7 @@
 #include "roles/log/log_options.h"
 #include "runtime/combinators.h"
 #include "unit/distributor/expected_loss.h"
+#include "unit/quarantined_files.h"
 
 namespace cirrus::simulator {
 namespace {
@@ -384,6 +385,89 @@ TEST_P(SlowContinuation, SourceThatRestartsLateKeepsItsRows) {
 INSTANTIATE_TEST_SUITE_P(OneLogGroup, SlowContinuation,
                          testing::Values(std::tuple(1U, ContinuationFault::none)));
 
+// The source of a move has deleted the range, and all disks of the destination are lost. Only a
+// trimmed member of the source has the rows.
+class TrimmedSourceOfAMove : public ReplayedDeletion {
+ protected:
+  TrimmedSourceOfAMove()
+      : ReplayedDeletion(3, 1,
+                         {.initial_segment_bytes = 64 * kKibibyte,
+                          .segment_bytes = 64 * kKibibyte,
+                          .cache_bytes = 1}) {}
+};
+
+// The loss of the third team is accepted first, after which the member must quarantine its copy.
+TEST_F(TrimmedSourceOfAMove, KeepsItsRowsAvailableToALaterPlan) {
+  get_first_member(3).restart();
+  ASSERT_NO_FATAL_FAILURE(move_range(teams[1].id));
+  cluster.get_world().run_for(60s);
+  for (const size_t index : {1, 2}) {
+    for (const TeamMember& member : teams[index].members)
+      cluster.get_process(member.node.address).lose_power();
+  }
+  get_first_member(0).crash();
+  get_first_member(0).restore_disk(old_disks[0]);
+  get_first_member(0).restart();
+  cluster.get_world().run_for(20s);
+
+  const Result<RecoveryPlan> plan = cluster.run(fetch_recovery_plan(cluster, false));
+  ASSERT_EQ(describe(plan.to_status()), "ok");
+  std::vector<LossReport> losses = plan->losses;
+  std::erase_if(losses, [&](const LossReport& loss) { return loss.team != teams[2].id; });
+  ASSERT_EQ(losses.size(), 1);
+  ASSERT_EQ(describe(cluster.run(accept_plan(cluster, *plan, losses, false))), "ok");
+  cluster.get_world().run_for(60s);
+  ASSERT_TRUE(has_quarantined_file(get_first_member(0)));
+
+  ASSERT_EQ(accept_reported_losses(cluster).size(), 1);
+  cluster.get_world().run_for(60s);
+  cluster.reopen_database();
+  EXPECT_EQ(*cluster.get_value("key"), "value");
+}
+
+// The destination of a move returns on old disks. It has also received a range that no copy has, so
+// the first plan leaves it blocked, while all other members catch up.
+using BlockedDestination = TrimmedSourceOfAMove;
+
+TEST_F(BlockedDestination, KeepsTheLogsThatContinueItsRows) {
+  ProcessList old_members{&get_first_member(0)};
+  for (const TeamMember& member : teams[1].members)
+    old_members.push_back(&cluster.get_process(member.node.address));
+  std::vector<DiskImage> disks;
+  for (Process* member : old_members) disks.push_back(member->snapshot_disk());
+  const Metadata metadata = get_metadata();
+  for (const auto shard : metadata.get_shards()) {
+    if (shard.value.owner != teams[2].id) continue;
+    const AssignShard move{shard.get_range(), {teams[2].id, teams[1].id}};
+    send_request(cluster.inspect().view->transaction_roles.sequencer.get_endpoint(),
+                 ProposeDeltaRequest{{get_metadata().get_version(), {move}}}, 30s);
+    break;
+  }
+  ASSERT_NO_FATAL_FAILURE(move_range(teams[1].id));
+  write_rows();
+  // The next generation then copies the last commit.
+  const ProcessList logs = cluster.find_roles(RoleKind::log);
+  for (Process* log : logs) log->lose_power();
+  for (Process* member : old_members) member->crash();
+  for (size_t index = 0; index < disks.size(); ++index)
+    old_members[index]->restore_disk(disks[index]);
+  logs[0]->wipe_disk();
+  for (Process* node : cluster.get_nodes()) {
+    if (!node->is_running()) node->restart();
+  }
+  cluster.get_world().run_for(20s);
+  ASSERT_EQ(describe(cluster.run(force_recovery(cluster, true))), "ok");
+  cluster.get_world().run_for(120s);
+
+  const std::vector<LossReport> losses = accept_reported_losses(cluster);
+  ASSERT_EQ(losses.size(), 1);
+  for (const LostRows& rows : losses[0].parts)
+    EXPECT_EQ(std::ranges::count(rows.tenants, "default"), 0);
+  cluster.get_world().run_for(60s);
+  cluster.reopen_database();
+  expect_all_rows();
+}
+
 // The last commit before a move's end is on no disk of the destination until that persists again.
 class DeletionAfterAMove : public ReplayedDeletion {
  protected:
@@ -424,6 +508,35 @@ TEST_F(DeletionAfterAMove, WaitsUntilTheDestinationHasPersistedTheMove) {
   for (Process* member : list_members(1)) member->stall_disk(1h);
   cluster.get_world().run_for(3s);
   expect_recovery_from_source();
+}
+
+// Without the metadata, only the copy can tell that a move has dropped its rows, and no salvage.
+TEST_F(DeletionAfterAMove, LeavesRowsThatPrecedeAnOlderCopyIfAllLogsAreLost) {
+  for (Process* node : cluster.get_nodes()) {
+    if (node->is_running()) node->restart();
+  }
+  cluster.get_world().run_for(60s);
+  ASSERT_GT(cluster.inspect().view->state.history.branch_version, 0);
+  cluster.reopen_database();
+  ASSERT_NO_FATAL_FAILURE(move_range_with_late_commit());
+  for (Process* member : list_members(1)) member->lose_power();
+  cluster.get_world().run_for(20s);
+  for (Process* node : cluster.find_roles(RoleKind::log)) {
+    node->crash();
+    node->wipe_disk();
+    node->restart();
+  }
+  get_first_member(0).crash();
+  get_first_member(0).restore_disk(old_disks[0]);
+  get_first_member(0).restart();
+  cluster.get_world().run_for(20s);
+
+  ASSERT_FALSE(accept_reported_losses(cluster, true).empty());
+  cluster.get_world().run_for(60s);
+  cluster.reopen_database();
+  const Result<std::optional<Bytes>> value = cluster.get_value("late key");
+  ASSERT_EQ(describe(value.to_status()), "ok");
+  EXPECT_EQ(*value, "value");
 }
 
 TEST_F(DeletionAfterAMove, WaitsUntilTheSourceHasPersistedTheMove) {

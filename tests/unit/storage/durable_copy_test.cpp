@@ -378,10 +378,16 @@ class DamagedLastFormerCopy : public LastFormerCopy {
 };
 
 TEST_F(DamagedLastFormerCopy, SeedsNoTeam) {
-  seed_team(list_former_copies().at(0));
+  const FormerCopy damaged = list_former_copies().at(0);
+  seed_team(damaged);
   world_.run_for(kPersistenceDelay);
   EXPECT_EQ(describe_copy().team, kOtherTeam);
-  EXPECT_TRUE(list_former_copies().empty());
+  // Only a copy of its readable rows is listed.
+  const std::vector<FormerCopy> copies = list_former_copies();
+  ASSERT_EQ(copies.size(), 1);
+  EXPECT_NE(copies[0].id, damaged.id);
+  for (const HeldRange& held : copies[0].description.ranges)
+    EXPECT_FALSE(held.is_complete && held.range.contains(make_absolute_key(tenant_, "b50")));
 }
 
 // A salvage has chosen the stranded copy of node 0, which has a damaged table.

@@ -68,27 +68,29 @@ Task<bool> CopyDisposer::check_replaceability(CopyDescription copy) {
   co_return host_.is_membership_current() && (is_redundant || must_preserve_copy());
 }
 
+Task<bool> CopyDisposer::wait_until_replaceable(const StoredReplica& replacement) {
+  bool may_be_last_copy = false;
+  if (store_.get_membership()->team != replacement.marker.team)
+    may_be_last_copy = co_await wait_for_other_copies(replacement);
+  if (lifecycle_.is_stale() && (may_be_last_copy || must_preserve_copy()))
+    co_await store_.record_former_copy(lifecycle_.get_stale_copy());
+  co_return may_be_last_copy;
+}
+
 // The other copies of the former team may have been lost during the rebuild. The new copy counts
 // for the ranges that it has received from that team. A restart or a lossy recovery would discard
 // it, so it waits only while it has another copy itself; otherwise the former copy is quarantined.
-Task<bool> CopyDisposer::wait_until_replaceable(const StoredReplica& replacement) {
+Task<bool> CopyDisposer::wait_for_other_copies(const StoredReplica& replacement) {
   const ShardMap new_shards(replacement.shards);
   CopyDescription copy = lifecycle_.get_stale_copy();
   copy.ranges = subtract_complete_ranges(copy.ranges, new_shards);
   while (true) {
     const bool is_replaceable = co_await check_replaceability(copy);
-    if (is_replaceable) {
-      if (lifecycle_.is_stale() && must_preserve_copy())
-        co_await store_.record_former_copy(lifecycle_.get_stale_copy());
-      co_return false;
-    }
+    if (is_replaceable) co_return false;
     const bool can_wait =
         co_await confirm_other_copies(context_, list_held_ranges(new_shards),
                                       replacement.marker.version, DeletionPurpose::replace_copy);
-    if (!can_wait && host_.is_membership_current()) {
-      if (lifecycle_.is_stale()) co_await store_.record_former_copy(lifecycle_.get_stale_copy());
-      co_return true;
-    }
+    if (!can_wait && host_.is_membership_current()) co_return true;
     host_.track_rebuild().record_failure(context_.runtime.get_time());
     co_await sleep_for(kConfirmationInterval);
   }

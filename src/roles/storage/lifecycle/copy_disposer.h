@@ -29,6 +29,7 @@ class CopyDisposer {
   bool must_preserve_copy() const;
 
  private:
+  Task<bool> wait_for_other_copies(const StoredReplica& replacement);
   Task<bool> check_redundancy(CopyDescription copy, DeletionPurpose purpose);
   Task<bool> check_drained_copy();
   bool has_majority_of_teammates() const;

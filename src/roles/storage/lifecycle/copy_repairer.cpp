@@ -1,6 +1,7 @@
 #include "roles/storage/lifecycle/copy_repairer.h"
 
 #include "base/probe.h"
+#include "cluster/disaster_recovery/quarantine.h"
 #include "roles/storage/transfer/copy_confirmation.h"
 #include "runtime/combinators.h"
 
@@ -90,6 +91,22 @@ Task<> CopyRepairer::monitor_conversion_space() {
     if (store_.find_scanned_copy() == nullptr) co_await scan_ended_.wait();
     co_await sleep_for(kMaxRebuildDelay);
     co_await store_.recheck_conversion_space();
+  }
+}
+
+Task<> CopyRepairer::repair_former_copies() {
+  FormerCopyService& copies = host_.get_former_copies();
+  while (true) {
+    const auto [id, version] = co_await copies.take_damaged_copy();
+    const Mutex::Guard guard = co_await copies.lock_engines();
+    const Status status = co_await store_.extract_former_copy(id, version);
+    if (status.has_error(ErrorCode::file_not_found)) continue;
+    if (!status.is_ok()) copies.mark_unreadable(id);
+    context_.runtime.log(Severity::error, "storage_former_copy_damaged", "{} is damaged; {}",
+                         get_quarantine_name(id),
+                         status.is_ok()
+                             ? "run `cirruskv recover` again to use its readable rows"
+                             : "its rows cannot be extracted: " + status.get_error().to_string());
   }
 }
 

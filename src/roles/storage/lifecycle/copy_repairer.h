@@ -25,6 +25,8 @@ class CopyRepairer {
 
   // Offers a scanned copy again once its disk has space. It runs for the life of the node.
   Task<> monitor_conversion_space();
+  // Replaces each damaged FormerCopy by one of its readable rows.
+  Task<> repair_former_copies();
 
  private:
   Task<> scan_copy(Duration delay);

@@ -71,7 +71,7 @@ Task<> ReplicaBuilder::bootstrap_from_former_copy(Team team, VersionMarker marke
   const Result<StoredReplica> stored = co_await store_.convert_former_copy(
       id, team.seed_version.value_or(0), lifecycle_.get_membership(), marker);
   if (stored.is_ok()) co_return host_.open_replica(*stored);
-  if (!stored.has_error(ErrorCode::file_not_found)) host_.get_former_copies().mark_unreadable(id);
+  host_.get_former_copies().record_failure(id, team.seed_version.value_or(0), stored.get_error());
   context_.runtime.log(Severity::error, "storage_seed_failed",
                        "{}; restore {}, or run `cirruskv recover` again",
                        stored.get_error().to_string(), get_quarantine_name(id));

@@ -107,7 +107,7 @@ class RowContinuation {
   Task<Status> replay_stream(ShardRecord part, StreamId stream, Version version,
                              Version end_version) {
     if (part.state.copy == CopyState::complete) part.state.copy = CopyState::incomplete;
-    part.state.continued_stream = stream;
+    part.state.last_stream = stream;
     StreamCursor cursor(context_.transport, context_.views, stream, version,
                         {.is_committed_only = true, .local_node = context_.node.id});
     while (version < end_version) {
@@ -195,14 +195,15 @@ Task<Status> continue_former_copy(ReplicaHost& host, ContinueFormerCopyMessage m
   Result<OpenedFormerCopy> former =
       co_await store.open_former_copy(message.id, message.rows.copy_version);
   if (!former.is_ok()) {
-    if (!former.has_error(ErrorCode::file_not_found))
-      host.get_former_copies().mark_unreadable(message.id);
+    host.get_former_copies().record_failure(message.id, message.rows.copy_version,
+                                            former.get_error());
     co_return former.get_error();
   }
   const Status status =
       co_await apply_to_former_copy(host, *former, std::move(message.rows.segments));
   if (status.has_error(ErrorCode::data_corrupt))
-    host.get_former_copies().mark_unreadable(message.id);
+    host.get_former_copies().record_failure(message.id, message.rows.copy_version,
+                                            status.get_error());
   co_await store.close_engine(std::move(former->stored.engine));
   co_return status;
 }

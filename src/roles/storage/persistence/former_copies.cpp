@@ -67,14 +67,26 @@ Result<OpenedFormerCopy> open_former_copy(FileSystem& file_system, const EngineO
   return OpenedFormerCopy{std::move(copy), std::move(engine_options), *std::move(stored)};
 }
 
+void FormerCopyService::record_failure(uint64_t id, Version version, const Error& error) {
+  if (error.code == ErrorCode::file_not_found || unreadable_ids_.contains(id)) return;
+  if (error.code != ErrorCode::data_corrupt) return mark_unreadable(id);
+  damaged_copies_.emplace(id, version);
+  work_added_.notify_all();
+}
+
+Task<std::pair<uint64_t, Version>> FormerCopyService::take_damaged_copy() {
+  while (damaged_copies_.empty()) co_await work_added_.wait();
+  co_return damaged_copies_.extract(damaged_copies_.begin()).value();
+}
+
 Task<ContinueFormerCopyMessage> FormerCopyService::take_continuation() {
-  while (!continuation_.has_value()) co_await continuation_received_.wait();
+  while (!continuation_.has_value()) co_await work_added_.wait();
   co_return *std::exchange(continuation_, std::nullopt);
 }
 
 void FormerCopyService::handle_continue_copy(ContinueFormerCopyMessage message) {
   continuation_ = std::move(message);
-  continuation_received_.notify_all();
+  work_added_.notify_all();
 }
 
 Task<Result<FormerCopies>> FormerCopyService::handle_list_copies(

@@ -43,6 +43,12 @@ class FormerCopyService {
   // Replies omit the copy with `id` until the node restarts.
   void mark_unreadable(uint64_t id) { unreadable_ids_.insert(id); }
 
+  // Handles an error of the engine with `id` and `version`. After damage, the copy stays listed
+  // until its readable rows have been extracted.
+  void record_failure(uint64_t id, Version version, const Error& error);
+  // Returns the id and the version of each damaged copy, and waits for one if there is none.
+  Task<std::pair<uint64_t, Version>> take_damaged_copy();
+
   // Returns the last received message once, and waits for one if there is none.
   Task<ContinueFormerCopyMessage> take_continuation();
 
@@ -56,7 +62,8 @@ class FormerCopyService {
   Disk& disk_;
   std::set<uint64_t> unreadable_ids_;
   std::optional<ContinueFormerCopyMessage> continuation_;
-  Condition continuation_received_;
+  std::set<std::pair<uint64_t, Version>> damaged_copies_;
+  Condition work_added_;
   Mutex engine_mutex_;
 };
 

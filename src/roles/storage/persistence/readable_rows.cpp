@@ -142,6 +142,7 @@ Status ReadableRowScan::finish_copy() {
     for (auto [part, state] : shards_.list_intersecting(range)) {
       if (state.copy == CopyState::complete) state.copy = CopyState::incomplete;
       state.dropped_version = 0;
+      state.last_stream.reset();
       shards_.assign(part, state);
     }
   }

@@ -3,7 +3,6 @@
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
-#include "roles/storage/memory_budget.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"
 #include "roles/storage/transfer/transfer_messages.h"
 
@@ -219,6 +218,10 @@ Task<Status> ReplicaStore::update_former_copy(std::string directory, FormerCopy 
       });
 }
 
+Task<Status> ReplicaStore::extract_former_copy(uint64_t id, Version version) {
+  return extract_former_rows(context_.runtime.get_disk(), options_, open_engine_, id, version);
+}
+
 Task<> ReplicaStore::close_engine(std::shared_ptr<Engine> engine) {
   while (engine.use_count() > 1) co_await sleep_for(10ms);
   co_await require_success(
@@ -394,23 +397,9 @@ Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(std::optional<uint64
     scan->emplace(*std::move(source), *destination, should_align_ranges);
     return {};
   };
-  Status status = co_await disk.run(DiskLane::storage_background, std::move(open_engines));
-  const size_t step_bytes = MemoryBudget(options_.memory_bytes).get_batch_bytes() / 4;
-  while (status.is_ok() && !(*scan)->is_finished()) {
-    status = co_await disk.run(DiskLane::storage_background,
-                               [scan, step_bytes] { return (*scan)->run_step(step_bytes); });
-  }
-  auto close_engines = [scan, status]() -> Result<StoredReplica> {
-    const std::optional<ReadableRowScan> ended = std::exchange(*scan, std::nullopt);
-    CIRRUS_RETURN_IF_ERROR(status);
-    if (!ended->get_destination()) {
-      return StoredReplica{nullptr, ended->get_marker(), ended->get_shards().list_records(),
-                           ended->get_tenants()};
-    }
-    return load_replica(ended->get_destination(), ended->get_marker().team);
-  };
-  const auto job = disk.run(DiskLane::storage_background, std::move(close_engines));
-  co_return std::move(co_await job);
+  const Status status = co_await disk.run(DiskLane::storage_background, std::move(open_engines));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await finish_row_scan(disk, options_, scan);
 }
 
 // Returns the manifest for a new engine, which is disposable until switch_to().
@@ -430,9 +419,7 @@ Task<> ReplicaStore::mark_disposable(uint64_t engine_id) {
 
 Task<> ReplicaStore::replace_copy(Manifest manifest, const StoredReplica& replacement) {
   bool may_be_last_copy = false;
-  if (manifest_.has_value() && manifest_->membership.team != manifest.membership.team) {
-    may_be_last_copy = co_await wait_until_replaceable_(replacement);
-  }
+  if (manifest_.has_value()) may_be_last_copy = co_await wait_until_replaceable_(replacement);
   co_await switch_to(std::move(manifest), may_be_last_copy ? "may be the last one" : "");
 }
 

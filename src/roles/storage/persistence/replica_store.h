@@ -6,7 +6,7 @@
 #include "protocol/salvage_messages.h"
 #include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/persistence/former_copies.h"
-#include "roles/storage/persistence/readable_rows.h"
+#include "roles/storage/persistence/row_extraction.h"
 #include "roles/storage/transfer/rebuild_progress.h"
 #include "runtime/disk_space.h"
 
@@ -23,7 +23,7 @@ struct ConversionSpace {
 // time.
 class ReplicaStore {
  public:
-  // Returns once the stored copy may make way for the given one, which is of another team. The
+  // Returns once the stored copy may make way for the given one. The
   // result tells whether the stored copy may be the last one, and so must be quarantined.
   using ReplacementGate = std::function<Task<bool>(const StoredReplica&)>;
 
@@ -72,9 +72,10 @@ class ReplicaStore {
   Task<Result<StoredReplica>> convert_former_copy(uint64_t id, Version version,
                                                   Membership membership, VersionMarker marker);
 
-  // These three do not use the stored copy, and may run beside any other operation.
+  // These four do not use the stored copy, and may run beside any other operation.
   Task<Result<OpenedFormerCopy>> open_former_copy(uint64_t id, Version version);
   Task<Status> update_former_copy(std::string directory, FormerCopy copy);
+  Task<Status> extract_former_copy(uint64_t id, Version version);  // See extract_former_rows().
   // Returns once `engine` has no other user and is closed.
   Task<> close_engine(std::shared_ptr<Engine> engine);
 
@@ -155,8 +156,7 @@ class ReplicaStore {
   std::optional<Manifest> manifest_;
   bool is_manifest_lost_ = false;
   std::shared_ptr<Engine> engine_;
-  // Only disk jobs access its value.
-  std::shared_ptr<std::optional<ReadableRowScan>> scan_;
+  SharedRowScan scan_;
   uint64_t scanned_engine_id_ = 0;
   std::optional<CopyDescription> scanned_copy_;
   bool is_free_space_low_ = false;

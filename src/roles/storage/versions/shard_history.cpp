@@ -30,20 +30,23 @@ void ShardMap::begin_fetch(const KeyRange& range) {
   const std::vector<ShardRecord> dropped_parts = list_intersecting(range);
   assign(range, {CopyState::incomplete});
   for (const ShardRecord& part : dropped_parts) {
-    assign(part.range, {CopyState::incomplete, false, part.state.dropped_version});
+    assign(part.range,
+           {CopyState::incomplete, false, part.state.dropped_version, part.state.last_stream});
   }
 }
 
 void ShardMap::set_owned(const KeyRange& range) {
   for (const ShardRecord& part : list_intersecting(range)) {
-    assign(part.range, {part.state.copy, true, part.state.dropped_version});
+    assign(part.range, {part.state.copy, true, part.state.dropped_version, part.state.last_stream});
   }
 }
 
-void ShardMap::drop_range(const KeyRange& range, Version version) {
-  for (const ShardRecord& part : list_intersecting(range)) {
-    const bool is_complete = part.state.copy == CopyState::complete;
-    assign(part.range, {.dropped_version = is_complete ? version : part.state.dropped_version});
+void ShardMap::drop_range(const KeyRange& range, Version version,
+                          std::optional<StreamId> last_stream) {
+  for (const auto& [part, state] : list_intersecting(range)) {
+    const bool is_complete = state.copy == CopyState::complete;
+    assign(part, {.dropped_version = is_complete ? version : state.dropped_version,
+                  .last_stream = is_complete ? last_stream : state.last_stream});
   }
 }
 
@@ -83,7 +86,7 @@ std::vector<HeldRange> ShardMap::list_held_ranges() const {
     if (state.copy != CopyState::absent)
       ranges.push_back({range, state.is_owned, state.copy == CopyState::complete});
     if (state.dropped_version != 0)
-      ranges.push_back({range, false, true, state.dropped_version, state.continued_stream});
+      ranges.push_back({range, false, true, state.dropped_version, state.last_stream});
   }
   return ranges;
 }

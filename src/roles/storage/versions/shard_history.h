@@ -25,8 +25,8 @@ struct ShardState {
   // If not 0, the range left the team at this version and is not complete. Its rows of that version
   // remain, unreadable, until another node confirms a copy.
   Version dropped_version = 0;
-  std::optional<StreamId> continued_stream;  // See HeldRange.
-  CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version), (4, continued_stream));
+  std::optional<StreamId> last_stream;  // See HeldRange.
+  CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version), (4, last_stream));
 
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };
@@ -52,7 +52,7 @@ class ShardMap {
   void set_copy_state(const KeyRange& range, CopyState copy);
   void begin_fetch(const KeyRange& range);
   void set_owned(const KeyRange& range);
-  void drop_range(const KeyRange& range, Version version);
+  void drop_range(const KeyRange& range, Version version, std::optional<StreamId> last_stream);
 
   // Lists the parts of `range` that are not absent or have dropped rows, in key order.
   std::vector<ShardRecord> list_intersecting(const KeyRange& range) const;

@@ -407,7 +407,10 @@ void StreamApplier::drop_range(const KeyRange& range, Version version) {
   for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
     if (state.copy == CopyState::incomplete) cancelled_ranges_.push_back(part);
   }
-  state_.shards.modify(version).drop_range(range, version);
+  const bool are_rows_current = !state_.versions.get_uncorrected_seed(version - 1).has_value() &&
+                                !state_.versions.find_unsalvaged_fork(version - 1).has_value();
+  state_.shards.modify(version).drop_range(
+      range, version, are_rows_current ? std::optional(state_.team) : std::nullopt);
   state_.watches.notify_range(range.begin, range.end, version);
 }
 
