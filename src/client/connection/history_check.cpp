@@ -95,20 +95,24 @@ Task<std::optional<uint64_t>> find_objecting_epoch(rpc::Transport& transport,
   co_return epoch;
 }
 
-// Whether an operator's command has superseded `epoch` with the coordinators of `view`.
-Task<bool> has_later_epoch(rpc::Transport& transport, const ClientView& view, uint64_t epoch) {
+// Asks the coordinators of `view`, with which an operator's command may have superseded `epoch`.
+Task<ViewConflict> confirm_conflict(rpc::Transport& transport, const ClientView& view,
+                                    uint64_t epoch) {
   CallSet<Address, ElectionState> calls(transport.get_runtime(), kAnswerTimeout);
   for (const Address& node : view.coordinators) {
     calls.add(node, request_election_state(transport, node));
   }
+  size_t confirmation_count = 0;
   while (const auto completion = co_await calls.read_next()) {
     const Result<ElectionState>& state = completion->result;
     if (!state.is_ok() || !state->membership.has_value()) continue;
-    if (has_coordinators_of(*state->membership, view)) {
-      co_return state->membership->get_epoch() > epoch;
-    }
+    if (!has_coordinators_of(*state->membership, view)) continue;
+    if (state->membership->get_epoch() > epoch) co_return ViewConflict::none;
+    if (!state->next_coordinators.empty()) continue;
+    if (++confirmation_count == get_majority_size(view.coordinators.size()))
+      co_return ViewConflict::confirmed;
   }
-  co_return false;
+  co_return ViewConflict::unconfirmed;
 }
 
 }  // namespace
@@ -152,18 +156,17 @@ Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView
   co_return false;
 }
 
-Task<bool> is_view_contradicted(rpc::Transport& transport, const ClientView& view,
-                                const ClusterFile& cluster_file) {
+Task<ViewConflict> find_view_conflict(rpc::Transport& transport, const ClientView& view,
+                                      const ClusterFile& cluster_file) {
   const std::vector<Address>& listed_nodes = cluster_file.coordinators;
   if (!may_be_restored(view) || std::ranges::is_permutation(listed_nodes, view.coordinators)) {
-    co_return false;
+    co_return ViewConflict::none;
   }
   const std::optional<uint64_t> epoch =
       co_await find_objecting_epoch(transport, view, listed_nodes);
-  if (!epoch.has_value()) co_return false;
+  if (!epoch.has_value()) co_return ViewConflict::none;
   CIRRUS_PROBE("most addresses of a cluster file run other coordinators than the view");
-  const bool is_superseded = co_await has_later_epoch(transport, view, *epoch);
-  co_return !is_superseded;
+  co_return co_await confirm_conflict(transport, view, *epoch);
 }
 
 }  // namespace cirrus::client

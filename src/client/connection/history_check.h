@@ -20,9 +20,16 @@ Status check_lineage(const ClientView& view, const ClusterFile& cluster_file);
 Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView& view,
                                      const ClusterFile& cluster_file);
 
-// Returns whether a majority of the file's addresses answer as the coordinators of a current set
-// other than that of `view`. A later history can reuse addresses that `view` accounts for.
-Task<bool> is_view_contradicted(rpc::Transport& transport, const ClientView& view,
-                                const ClusterFile& cluster_file);
+enum class ViewConflict : uint8_t {
+  none,
+  // No majority of the view's own coordinators confirms their set, so they may just have changed.
+  unconfirmed,
+  confirmed,  // Both sets run.
+};
+
+// There is a conflict if a majority of the file's addresses answer as the coordinators of a current
+// set other than that of `view`. A later history can reuse addresses that `view` accounts for.
+Task<ViewConflict> find_view_conflict(rpc::Transport& transport, const ClientView& view,
+                                      const ClusterFile& cluster_file);
 
 }  // namespace cirrus::client

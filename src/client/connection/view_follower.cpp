@@ -268,15 +268,17 @@ Task<Status> ViewFollower::check_history(ClientView view, bool is_first_view) {
   const ClusterFile cluster_file = discovery_.get_cluster_file();
   const bool is_accounted = co_await is_cluster_file_accounted(transport_, view, cluster_file);
   // A restore ends the node's streams, so later views continue the history of the first.
-  bool is_contradicted = false;
+  ViewConflict conflict = ViewConflict::none;
   if (is_accounted && is_first_view) {
-    is_contradicted = co_await is_view_contradicted(transport_, view, cluster_file);
+    conflict = co_await find_view_conflict(transport_, view, cluster_file);
   }
+  const bool is_contradicted = conflict != ViewConflict::none;
   const Status lineage_status = check_lineage(view, cluster_file);
   if (is_accounted && !is_contradicted) co_return lineage_status;
   if (!view_.has_value() && !lineage_status.is_ok()) co_return lineage_status;
   // The file's majority may yet answer, unless an operator has begun the history of `view`.
-  const bool is_superseded = view_.has_value() && !view_->lineage.contains(view.lineage.get_id());
+  const bool is_superseded = conflict != ViewConflict::unconfirmed && view_.has_value() &&
+                             !view_->lineage.contains(view.lineage.get_id());
   co_return make_error(
       is_superseded ? ErrorCode::history_diverged : ErrorCode::unavailable,
       "the coordinators {} run a history that {} most addresses of the cluster file {}, as after a "

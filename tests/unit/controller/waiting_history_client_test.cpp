@@ -36,6 +36,30 @@ class ClientWithClusterFile : public SingleHistory {
   int file_change_count = 0;
 };
 
+using OutdatedClientView = ClusterFixture;
+
+// The coordinators change between a client's receipt of a view and its check of that view.
+TEST_F(OutdatedClientView, ChangeOfItsCoordinatorsIsNoOtherHistory) {
+  start_cluster(
+      {.machines = std::vector<MachineLayout>(7, {kStatelessOnly, kLogOnly, kStorageOnly})});
+  const auto replace_coordinator = [this] {
+    Process& node = find_worker(RoleKind::coordinator);
+    ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(node)}}).is_ok());
+    ASSERT_TRUE(
+        run_transactions_until([&] { return !has_role(node, RoleKind::coordinator); }, 30s));
+  };
+  const ClusterFile first_file = cluster->get_cluster_file();
+  ASSERT_NO_FATAL_FAILURE(replace_coordinator());
+  const ClientView view{.coordinators = cluster->get_cluster_file().coordinators,
+                        .skipped_versions = {{1, 2}}};
+  const auto find_conflict = [&] {
+    return cluster->run(client::find_view_conflict(cluster->get_transport(), view, first_file));
+  };
+  EXPECT_EQ(find_conflict(), client::ViewConflict::none);
+  ASSERT_NO_FATAL_FAILURE(replace_coordinator());
+  EXPECT_EQ(find_conflict(), client::ViewConflict::unconfirmed);
+}
+
 struct ForkOptions {
   bool is_change_forced = false;  // Whether the later history has its own incarnation.
   bool is_restore_marked = false;
