@@ -32,7 +32,7 @@ The three members of one team ran the old version and twice the new one, in one 
 
 | | Before | After |
 |---|---|---|
-| Row table (MiB), median | 27 | 90; 86 |
+| Row table (MiB), median | 27 | 93; 86 |
 | Value cache (MiB) | 0 | 6 to 16 |
 | Engine reads for each read | 0.77 to 0.81 | 0.65 to 0.74 |
 | Resident size (MiB) | 325 to 343 | 323 to 336 |
@@ -41,6 +41,6 @@ With commits of 10 MB beside the mix at `--memory 256MiB`, the old member peaked
 
 ## Open
 
-- The table still fell to its minimum three times in that minute, for a few seconds, when the engine's buffers and indexes grew.
+- The table still fell to its minimum three or four times in that minute, for a few seconds, when the engine's buffers and indexes grew.
 - The row heap keeps up to 40 MiB of free blocks that only rows can use. Moving clean rows out of sparse pages would return them to the value cache.
 - Only a unit test reaches the eviction of the popular rows, because no seed keeps a node at its ceiling for 5 s.
