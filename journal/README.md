@@ -71,6 +71,7 @@ Each file records one design decision: the problem, the options with their measu
 - [A reader of our own for RocksDB's tables](table-reader.md)
 - [A cache of single values, and the limits of caching](value-cache.md)
 - [A row table that stayed at its minimum](row-heap.md)
+- [Where the time of the disk mix goes](disk-mix-profile.md)
 
 ## Clients and network
 

@@ -112,7 +112,7 @@ In a cold scan, the kernel took 28% of the CPU time, and the search of the runs 
 The cold scan still misses its goal of 25 µs. The kernel, the checksums and the read buffers take about 12 µs of it.
 
 **Rejected: prefetching each step of the search for all runs first.** In a real storage node with 3 to 14 runs, half of the keys used it, and the time stamp counter timed both halves.
-It saved 2% of a get and 5% of a scan, which is 1% of the node, for 150 lines.
+It saved 2% of a get and 5% of a scan, which is 1% of the node, for 150 lines. [A second try](disk-mix-profile.md#overlapping-cache-misses) was kept.
 
 One cold get at a time had a p50 of 39 µs with and without concurrent batches and compactions, and a p99 of 168 µs against 110 (`time_cold_gets`; one run of 5 s on a loaded machine). We changed nothing for it.
 

@@ -72,7 +72,7 @@ the comparison within one team suggests about 5% of storage's CPU. **The goals a
 
 **Shares of popular tenants.** A tenant had a fixed budget for each turn, and one disk read for each rotation. On a busy node a turn has hundreds of tenants, so the most popular one, with 11% of the traffic,
 could not keep up. Its budget now grows with the turn, and a rotation grants it up to 16 reads. This was not timed alone. I expected it to remove the tail of the closed loop, and it did not. My inference is
-that fair queues put the whole backlog of a closed loop on the most popular tenants, whatever their share.
+that fair queues put the whole backlog of a closed loop on the most popular tenants, whatever their share. [A later change](disk-mix-profile.md#the-tail-was-the-fair-queue) confirmed that.
 
 ## Failed tries
 
@@ -85,7 +85,6 @@ that fair queues put the whole backlog of a closed loop on the most popular tena
 
 ## Open
 
-- Serial cache misses in the indexes of the engine's runs take about 15% of a storage node's CPU. Prefetching each stage for all runs could overlap them.
 - Not tried: profile-guided builds, a TLS record layer of our own (OpenSSL takes 5 to 10% of storage), and more than 64 concurrent loads.
 - The read window is the largest user of the memory, at about 520 bytes for a change of 330.
 - On a large node, written rows that nobody reads fill the row table in time, and the value cache then has little. The table should yield to it before it first grows.
