@@ -204,7 +204,7 @@ struct ClusterState {
   // The last move of each node that has moved, by node id.
   std::vector<NodeMove> node_moves;
   // The nodes whose last report, to any controller, named quarantined, stranded or unopened data.
-  std::vector<NodeInfo> orphaned_data_holders;
+  std::vector<NodeInfo> unused_data_holders;
   // The addresses and zones of the last drained nodes, oldest first, for an undo while they are
   // down.
   std::vector<NodeInfo> drained_node_locations;
@@ -221,7 +221,7 @@ struct ClusterState {
   Version skipped_version_count = 0;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
-                       (13, orphaned_data_holders), (37, drained_node_locations),
+                       (13, unused_data_holders), (37, drained_node_locations),
                        (17, team_suspension), (61, recovery_plan), (31, accepted_loss_version),
                        (53, conflicting_coordinators), (71, former_coordinators),
                        (30, skipped_version_count));

@@ -35,10 +35,10 @@ struct Timeline {
   std::vector<rpc::ServiceId> unproven_logs;
   // Of a forced recovery: the newest version that its dry run of the losses has found in a log or
   // a storage copy. The operator has accepted no salvage that ends below it.
-  std::optional<Version> planned_version;
+  std::optional<Version> forecast_version;
   std::optional<RecoveryKind> recovery_kind;  // Empty in disk formats 1 and 2.
   CIRRUS_STORED_FIELDS((1, start_version), (2, fork_version), (3, group_fork_versions),
-                       (4, unproven_logs), (5, planned_version), (6, recovery_kind));
+                       (4, unproven_logs), (5, forecast_version), (6, recovery_kind));
 
   // The last version of the previous timeline that survives in `stream`, or in all streams.
   Version get_fork_version(std::optional<StreamId> stream) const;

@@ -116,7 +116,7 @@ class RecoveryPlanner {
         continue;
       newest_version = std::max(newest_version, find_version(node, copy.description));
     }
-    state.history.timelines.back().planned_version = newest_version;
+    state.history.timelines.back().forecast_version = newest_version;
     for (auto& [node, copy] : copies_)
       copy.description.point.version = find_version(node, copy.description);
   }

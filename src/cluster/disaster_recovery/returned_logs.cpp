@@ -20,7 +20,7 @@ std::optional<UnappliedFork> find_unapplied_fork(const ClusterState& state, Stre
   // No plan ends below the newest version of an earlier one, so the last plan has the maximum.
   return UnappliedFork{&*generation, forced.get_fork_version(stream),
                        group.forced_version.value_or(0),
-                       state.history.forced_timeline.planned_version.value_or(0)};
+                       state.history.forced_timeline.forecast_version.value_or(0)};
 }
 
 ClusterView make_view_of_returned_logs(const ClusterState& state, const UnappliedFork& fork) {

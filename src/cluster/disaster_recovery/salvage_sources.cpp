@@ -37,10 +37,10 @@ SalvageSources::SalvageSources(const Metadata& metadata, const ClusterState& sta
       newest_version_(committed_version) {
   if (metadata.is_reset()) include_unsalvaged_forks();
   newest_version_ = std::max({newest_version_, forced_timeline_.fork_version,
-                              forced_timeline_.planned_version.value_or(0)});
+                              forced_timeline_.forecast_version.value_or(0)});
   for (const Timeline& timeline : history_.timelines) {
     if (timeline.start_version <= forced_timeline_.start_version) continue;
-    newest_version_ = std::max(newest_version_, timeline.planned_version.value_or(0));
+    newest_version_ = std::max(newest_version_, timeline.forecast_version.value_or(0));
   }
   for (const auto& [node, copy] : inventory) {
     if (copy.description.state != stranded) continue;
@@ -218,7 +218,7 @@ bool SalvageSources::are_later_commits_in_streams(Version version) const {
   for (const Timeline* earlier = &history_.find_forced_timeline_after(version);
        earlier->start_version < forced_timeline_.start_version;
        earlier = &history_.find_forced_timeline_after(earlier->start_version)) {
-    if (earlier->planned_version != earlier->get_fork_version(std::nullopt)) return false;
+    if (earlier->forecast_version != earlier->get_fork_version(std::nullopt)) return false;
   }
   return !history_.is_lost(std::min(version, forced_timeline_.get_fork_version(std::nullopt)));
 }

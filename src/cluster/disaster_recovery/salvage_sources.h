@@ -36,7 +36,7 @@ struct RangeSource {
 class SalvageSources {
  public:
   // A copy that ends below `committed_version` is not the newest, even if no log or copy is newer.
-  // Nor is one that ends below the `planned_version` of a timeline that awaits the salvage.
+  // Nor is one that ends below the `forecast_version` of a timeline that awaits the salvage.
   SalvageSources(const Metadata& metadata, const ClusterState& state,
                  const CopyInventory& inventory, Version committed_version = 0);
 

@@ -18,7 +18,7 @@ constexpr Duration kInspectionTimeout = 10s;
 std::string describe_remaining_data(const ClusterStatus& status, NodeId node) {
   const ObservedNode* observed = status.find_node(node);
   const bool is_data_holder =
-      std::ranges::count(status.view->state.orphaned_data_holders, node, &NodeInfo::id) > 0;
+      std::ranges::count(status.view->state.unused_data_holders, node, &NodeInfo::id) > 0;
   if (observed != nullptr && observed->is_alive) {
     const NodeReport& report = observed->report;
     if (report.quarantined_directory_count > 0) {
@@ -91,7 +91,7 @@ std::vector<NodeInfo> select_nodes(const ClusterStatus& status,
     if (contains_node(targets, observed.report.node)) nodes.push_back(observed.report.node);
   }
   if (!status.view) return nodes;
-  for (const NodeInfo& node : status.view->state.orphaned_data_holders) {
+  for (const NodeInfo& node : status.view->state.unused_data_holders) {
     if (contains_node(targets, node) && status.find_node(node.id) == nullptr) nodes.push_back(node);
   }
   return nodes;

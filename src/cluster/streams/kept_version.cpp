@@ -31,7 +31,8 @@ Version find_kept_version(const ClusterState& state, StreamId stream, const Hist
   }
   const bool is_forced = !next.group_fork_versions.empty();
   if (!is_forced) return committed.version;
-  return std::min(delivered_version, std::max(next.fork_version, next.planned_version.value_or(0)));
+  return std::min(delivered_version,
+                  std::max(next.fork_version, next.forecast_version.value_or(0)));
 }
 
 }  // namespace cirrus

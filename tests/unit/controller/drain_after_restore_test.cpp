@@ -88,7 +88,7 @@ class DrainAfterRestore : public ClusterFixture {
       ASSERT_LT(step_count, 3000);
       const ClusterStatus status = fetch_status();
       ASSERT_EQ(
-          std::ranges::count(status.view->state.orphaned_data_holders, member_id, &NodeInfo::id), 1)
+          std::ranges::count(status.view->state.unused_data_holders, member_id, &NodeInfo::id), 1)
           << "step_count " << step_count;
       const ObservedNode* observed = status.find_node(member_id);
       if (observed != nullptr && observed->report.quarantined_directory_count > 0) return;
@@ -348,8 +348,8 @@ TEST_F(UnusedDataRecord, CoversANodeThatStopsBeforeItDetectsItsLostVersions) {
   add_stopped_node(100);
   const NodeId newer_node = add_stopped_node(101);
   controller::record_orphaned_data(registry, state);
-  ASSERT_EQ(state.orphaned_data_holders.size(), 1U);
-  EXPECT_EQ(state.orphaned_data_holders.front().id, newer_node);
+  ASSERT_EQ(state.unused_data_holders.size(), 1U);
+  EXPECT_EQ(state.unused_data_holders.front().id, newer_node);
 }
 
 TEST_F(UnusedDataRecord, CoversAStrandedMemberOnlyIfItMayHoldLostCommits) {
@@ -360,7 +360,7 @@ TEST_F(UnusedDataRecord, CoversAStrandedMemberOnlyIfItMayHoldLostCommits) {
     registry.record_heartbeat(reports[node]);
     ClusterState state;
     controller::record_orphaned_data(registry, state);
-    EXPECT_EQ(state.orphaned_data_holders.size(), may_hold_lost_commits ? 1U : 0U);
+    EXPECT_EQ(state.unused_data_holders.size(), may_hold_lost_commits ? 1U : 0U);
   }
 }
 

@@ -29,7 +29,7 @@ bool is_replaced(const NodeInfo& node, const NodeRegistry& registry) {
 }
 
 void add_holder(const NodeInfo& node, ClusterState& state) {
-  std::vector<NodeInfo>& holders = state.orphaned_data_holders;
+  std::vector<NodeInfo>& holders = state.unused_data_holders;
   if (std::ranges::count(holders, node.id, &NodeInfo::id) == 0) holders.push_back(node);
 }
 
@@ -66,7 +66,7 @@ std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configurati
 }  // namespace
 
 void record_orphaned_data(const NodeRegistry& registry, ClusterState& state) {
-  std::vector<NodeInfo>& holders = state.orphaned_data_holders;
+  std::vector<NodeInfo>& holders = state.unused_data_holders;
   std::erase_if(holders,
                 [&](const NodeInfo& node) { return registry.has_complete_report(node.id); });
   for (const auto& [id, record] : registry.get_records()) {

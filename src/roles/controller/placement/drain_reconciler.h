@@ -7,15 +7,15 @@
 
 namespace cirrus::controller {
 
-// Updates `state.orphaned_data_holders`, so that such data also blocks the drain of a dead node.
+// Updates `state.unused_data_holders`, so that such data also blocks the drain of a dead node.
 void record_orphaned_data(const NodeRegistry& registry, ClusterState& state);
 
-// Adds to `state.orphaned_data_holders` the members of each team that has no live copy while a
+// Adds to `state.unused_data_holders` the members of each team that has no live copy while a
 // salvage is pending. The salvage strands their copies, and they cannot report that.
 void record_absent_teams(const Metadata& metadata, const NodeRegistry& registry,
                          ClusterState& state);
 
-// Adds to `state.orphaned_data_holders` the team members, logs and coordinators that are absent
+// Adds to `state.unused_data_holders` the team members, logs and coordinators that are absent
 // after a recovery that may have lost commits, which their disks may hold. `position` is that of
 // `metadata`. Requires: reconcile_team_suspension() has not yet seen this `position`.
 void record_unseen_members(const Metadata& metadata, Version position, const NodeRegistry& registry,

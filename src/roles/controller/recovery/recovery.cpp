@@ -409,8 +409,8 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
   append_generation(state, std::move(generation), kind);
   state.history.timelines.back().unproven_logs = std::move(unproven_logs);
   if (kind == RecoveryKind::forced) {
-    state.history.timelines.back().planned_version = checked_plan_.newest_version;
-    state.history.forced_timeline.planned_version = checked_plan_.newest_version;
+    state.history.timelines.back().forecast_version = checked_plan_.newest_version;
+    state.history.forced_timeline.forecast_version = checked_plan_.newest_version;
     state.recovery_plan = checked_plan_;
   }
   update_addresses(state, context_.registry);
