@@ -35,6 +35,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Scheduling retries on hot keys](contention.md)
 - [Protecting quiet tenants](fair-shares.md)
 - [Metadata that commits do not wait for](large-metadata.md)
+- [The limits of the message path](limits-of-messages.md)
 - [The log's disk format and write path](log-format.md)
 - [Outcome records name no tenant](outcome-records-and-tenants.md)
 - [Packets: proxy counts and streams](packets.md)

@@ -25,7 +25,10 @@ within 20 ms at p99 on one machine, and resumption after any failure without a g
 - The workload knew only retention as a cause of `feed_position_trimmed`. Two ordinary seeds forced a recovery, and failed. The check now also accepts a start version that lies a lossy
   jump above the position. Another model reviewed that change.
 - The first comparison of `tenant-mix` ran the feed loads before it on the candidate's cluster only. Its peak was equal (345,000 to 374,000 against 362,000 to 400,000/s), but its rate for each server core
-  was 10 to 15% lower. That compared clusters of different ages, so it decides nothing about the cost for each core, which is open.
+  was 10 to 15% lower. That compared clusters of different ages, so it decides nothing about the cost for each core.
+- **The main job is no slower than before feeds and expiry.** On new clusters at 250,000/s, e39623ae served 40,910, 47,923 and 45,902 for each core, and 0.3.0 43,101, 43,695 and 40,139. The stateless nodes and storage's event loops
+  took [the same time](first-reads.md#reads-that-leave-with-their-batch) within 3% at the median. Other changes lie between the two, so a small cost could be hidden. A comparison of each feature's commit with its parent failed,
+  because the parent 8b30ceea produced no program. Alone, on another machine, 41113351 served 37,606 to 39,245 with RocksDB, and 81be83ae 41,860 to 44,672.
 
 ## Measured
 

@@ -91,3 +91,19 @@ read version requests still waited for the client's limit of two in flight. A fi
 The library's runs followed the native client's on the same cluster, and include more writes of the engine. Those marked * completed only 212,000 and 223,000/s. The bold stalls occur with and without the change, and
 their cause was not found; all 18 nodes share one disk. A read that needs the disk for longer than half a read version now ends later, by at most the wait of its batch. A client with fewer than six transactions
 in flight never waits, so the fleet's light clients gain nothing.
+
+## A third of the fleet's first reads missed
+
+The first guess was the resolver's scan horizon of 100 ms, because the fleet's commits took that long. In the simulator at 250,000/s with such a lag, only 1% of the point reads and 10% of the range reads missed.
+
+The cause was in the read version proxy. With several log groups, a batch that waits for a slow log is answered by its successor. It had not collected its resolvers' replies by then, so all its reads missed. The replies
+are now collected when a batch is answered. With one group no batch overtakes, and the fleet's misses were 5 to 10%.
+
+Simulated, for seeds 1 to 3, by `commit_fan_out_benchmark --resolvers 2 --stall-fraction 0.25 --stall-ms 12 --rate 10000 --warmup-seconds 3 --seconds 5`:
+
+| | Misses (%) | Read-only p50 (ms) | p99 |
+|---|---|---|---|
+| Before | 47; 47; 46 | 23.3; 21.5; 22.3 | 96; 82; 77 |
+| Replies are collected (kept) | 11; 12; 12 | 20.7; 18.9; 20.0 | 92; 80; 74 |
+| Also a resolver timeout of twice the confirmation, and at least 20 ms | 5; 6; 5 | 23.8; 20.7; 22.3 | 97; 81; 80 |
+| The second row with one resolver, beside the sequencer | 1.4; 1.2; 1.2 | 16.3; 15.1; 16.1 | 82; 66; 85 |

@@ -110,3 +110,31 @@ and the rate limiter could no longer batch their input. It was not kept. Alterna
 
 **Missed, and unchanged.** With one group, ten proxies and `--proxy-delay-ms 30` (simulated), the others' logging rises from 5.9 to 20.5 ms, and the writing p80 of all clients from 23 to 48 ms.
 The controller moves the proxy off its slow machine after about 33 s. Only the [batcher](commit-fan-out.md#afterwards-a-batcher) would remove the wait itself, and it is not built.
+
+## What the real fleet changed
+
+[Its first run](where-the-time-goes.md) contradicted the model above. [fleet.md](fleet.md#the-first-run) has the runs with configured counts, one of 11 s for each. None of these changes was timed alone on real machines.
+
+| Observation | Cause | Change |
+|---|---|---|
+| A bulk load kept one commit proxy, at a third of the rate of 14. | No signal counted a proxy's bytes. | 100 MB/s to the logs count as much as 4,000 client packets/s. |
+| One resolver beside the sequencer served 250,000/s with 0.45 to 0.55 cores. The automatic count was 2 to 5, and three used 1.4 cores besides the sequencer's 0.4. | A burst of 2 s split it. Each resolver then receives every batch, and the sequencer's time counted too, so the count raised itself. | The limit is 0.9 cores for 8 s, and a sequencer without a resolver does not count. |
+| One log group logged in 49 to 110 ms, and three in 27 ms. | Each log answered 4,000 to 8,000 confirmations a second, which no signal counted. Only small log disks had given this fleet five groups. | One group for each 10 read version proxies. The measured confirmations would add groups for hot keys, whose batches are unpaced. |
+| With 27 read version proxies and one group, batches 6 ms apart cut the writing p50 from 201 to 135 ms. | The interval stopped following the latency at 3 ms. | It follows half of the latency, up to 300 µs for each proxy. |
+| The sequencer's node ran the distributor and its backup, and answered last in 61% of the read version batches. | Every host had a role, and the tie went to the one without clients. | That tie goes to a read version proxy's node, and one host in 16 gets no such proxy. |
+| Five logs ran on one machine after an availability zone had returned. | The other machines' penalties outranked any contention. | A third log on a node ranks below an earlier fault. |
+
+What they cost:
+
+- Without packet costs, the longer interval only adds latency. With 20 proxies and the stalls of [first-reads.md](first-reads.md#a-third-of-the-fleets-first-reads-missed), the simulated read-only p50 rose from 15.1, 14.2 and 15.2 ms to 16.4, 15.6 and 16.6.
+- A saturated resolver waits 6 s longer for a second one. Two resolvers still do not merge at the fleet's load, because their repeated messages exceed 0.72 cores. `BusySequencerNodeGivesUpItsResolver` has the new limits.
+- 32 stateless hosts have two read version proxies fewer.
+- The simulated sudden 250,000/s, on 32 stateless hosts, ended with 10 commit proxies, 19 read version proxies, one resolver and two groups, after recoveries at 6 and 17 s. It never fell below 150,000/s. The p50 was 9.1 and 25.9 ms, against 9.0 and 24.1 with
+  one group on more hosts. The model still does not show the saturation of one group.
+
+Not changed:
+
+- **The commit proxy count.** Four proxies were faster than ten in one pair of the real runs and slower in another, and the read version proxies differed too. In the simulator they save 3 to 12 ms of 62.
+- **Placement by steal time.** The stateless machines lost 2 to 57% of their runnable time. That share correlated by 0.47 with the next minute's, and by 0.37 with that after three. Idle machines showed higher shares than busy ones. A ranking would thus be
+  outdated soon after the recovery that applied it.
+- **Read version proxies that share a node** because the free nodes have a penalty. They stay there until the next recovery.
