@@ -60,6 +60,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Large engines: stalls, repair, full disks and memory](large-engines.md)
 - [The native storage engine](native-engine.md)
 - [Overloaded disks and defective ones](overloaded-disks.md)
+- [Overload of reads](read-overload.md)
 - [Repair: spares, reboots and moves](repair.md)
 - [One state for a storage replica](replica-lifecycle.md)
 - [RocksDB's write path, compaction and reads](rocksdb-write-path.md)

@@ -93,6 +93,13 @@ void Attempt::request_read_version() {
                          : context_.read_versions.request_read_version(tenant_->conflicting_commit);
 }
 
+// The attempt keeps its permit meanwhile, which limits the rate of the tenant's refused reads. The
+// pause is shorter than a node's queue, so the node does not become idle.
+Suspension Attempt::pause_after_refusal() {
+  const Duration max_pause = context_.options.min_overload_backoff;
+  return sleep_for(context_.runtime.get_random().draw_duration(max_pause / 2, max_pause));
+}
+
 Task<> Attempt::wait_for_quota(uint32_t refusal_count,
                                std::optional<QuotaQueue::QueuedRead>& queued_read) {
   constexpr Duration kMinDelay = 10ms;

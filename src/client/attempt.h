@@ -201,6 +201,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
     return is_version_set_ ? 0 : read_version_.value_or(0);
   }
   void request_read_version();
+  Suspension pause_after_refusal();
   Task<> wait_for_quota(uint32_t refusal_count, std::optional<QuotaQueue::QueuedRead>& queued_read);
   Task<Status> send_commit(size_t size_limit_bytes);
   Task<Status> run_tenant_commit(const TenantCommit& tenant_commit, size_t size_limit_bytes);
@@ -269,8 +270,12 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
       co_await wait_for_quota(refusal_count, queued_read);
       continue;
     }
-    if (!is_refused || served_request_count_ == initial_served_count) {
-      co_return co_await translate_error(reply.get_error());
+    if (!is_refused) co_return co_await translate_error(reply.get_error());
+    if (served_request_count_ == initial_served_count) {
+      co_await pause_after_refusal();
+      // A retry of the attempt would repeat its served reads. Its read version ends this loop.
+      if (requires { request.context; } && served_request_count_ > 0) continue;
+      co_return reply;
     }
     CIRRUS_PROBE("client resends a refused read");
     request_window_ =

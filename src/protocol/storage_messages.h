@@ -24,8 +24,10 @@ struct ReadContext {
   uint32_t tolerated_delay_microseconds = 0;
   // The cluster's own read, which must not wait for the tenant's quota. Needs node access.
   bool is_internal = false;
+  // Another replica may still answer the read, so a node with a queue refuses it.
+  bool is_hedge = false;
   CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed), (4, max_version),
-                (5, tolerated_delay_microseconds), (6, is_internal));
+                (5, tolerated_delay_microseconds), (6, is_internal), (7, is_hedge));
 };
 
 struct GetValueReply {

@@ -123,7 +123,10 @@ Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, Shar
   }
   const Attempt::AdmissionGuard admission(attempt, replicas);
   if (!admission.is_admitted()) co_await admission.wait_until_admitted();
-  if (attempt.should_speculate()) {
+  // A refused first read would be sent again at once.
+  const bool is_overloaded = replicas != nullptr && replicas->has_refused_recently(
+                                                        attempt.get_context().runtime.get_time());
+  if (!is_overloaded && attempt.should_speculate()) {
     auto reply = co_await speculate(attempt, target, request);
     if (reply.has_value()) co_return *std::move(reply);
   }

@@ -8,6 +8,10 @@ namespace {
 
 // How far the latency may exceed its recent minimum, which is taken as the network's share.
 constexpr Duration kMaxQueueDelay = 50ms;
+// A further delay that noise does not explain.
+constexpr Duration kOverloadQueueDelay = 500ms;
+// Below kMinLimit, slow replies raise the limit by 1 in this many round trips.
+constexpr uint32_t kSlowGrowthDivisor = 2;
 constexpr Duration kMinLatencyLifetime = 30s;
 // A lasting queue must not raise the minimum without bound.
 constexpr Duration kMaxNetworkLatency = 500ms;
@@ -19,7 +23,7 @@ void ReadAdmission::update_tenant(TenantId tenant, auto update) {
   TenantState& state = position->second;
   const uint32_t previous_count = state.granted_count;
   if (state.sequence_number != 0) {
-    waiting_tenants_.erase({previous_count, std::exchange(state.sequence_number, 0), tenant});
+    waiting_tenants_.erase({state.get_rank(), std::exchange(state.sequence_number, 0), tenant});
   }
   update(state);
   granted_count_ = granted_count_ - previous_count + state.granted_count;
@@ -27,7 +31,7 @@ void ReadAdmission::update_tenant(TenantId tenant, auto update) {
   if (state.granted_count > 0) ++granted_tenant_count_;
   if (!state.waiters.empty()) {
     state.sequence_number = ++last_sequence_number_;
-    waiting_tenants_.emplace(state.granted_count, state.sequence_number, tenant);
+    waiting_tenants_.emplace(state.get_rank(), state.sequence_number, tenant);
   } else if (state.granted_count == 0) {
     tenants_.erase(position);
   }
@@ -36,7 +40,7 @@ void ReadAdmission::update_tenant(TenantId tenant, auto update) {
 ReadAdmission::Permit::Permit(ReadAdmission& admission, TenantId tenant, bool ignores_limit)
     : admission_(admission), tenant_(tenant) {
   admission_.update_tenant(tenant_, [&](TenantState& state) {
-    if (ignores_limit || admission_.can_grant(state.granted_count)) {
+    if (ignores_limit || admission_.can_grant(state.get_rank())) {
       ++state.granted_count;
     } else {
       state.waiters.push_back(*this);
@@ -64,8 +68,9 @@ void ReadAdmission::Permit::force_grant() {
 }
 
 // A tenant's first permit may exceed the limit, so that the slow reads of others do not delay it.
-bool ReadAdmission::can_grant(uint32_t tenant_granted_count) const {
-  return (tenant_granted_count == 0 ? granted_tenant_count_ : granted_count_) < limit_;
+bool ReadAdmission::can_grant(uint32_t tenant_rank) const {
+  return tenant_rank != kNoLimit &&
+         (tenant_rank == 0 ? granted_tenant_count_ : granted_count_) < limit_;
 }
 
 void ReadAdmission::grant_next_permit() {
@@ -90,7 +95,16 @@ void ReadAdmission::record_latency(uint32_t granted_count, Duration latency, Ins
   const Duration max_latency = min_latency_ + kMaxQueueDelay;
   if (latency > max_latency) {
     const auto scaled_count = static_cast<uint32_t>(granted_count * max_latency / latency);
-    limit_ = std::clamp(scaled_count, kMinLimit, limit_);
+    if (latency > max_latency + kOverloadQueueDelay) {
+      reduce_limit(scaled_count, kMinOverloadLimit);
+    } else if (limit_ >= kMinLimit) {
+      reduce_limit(scaled_count, kMinLimit);
+    } else if (granted_count >= limit_ && ++slow_reply_count_ >= kSlowGrowthDivisor * limit_) {
+      // Slow disks give such replies without any queue.
+      slow_reply_count_ = 0;
+      ++limit_;
+      grant_available_permits();
+    }
   } else if (2 * granted_count >= limit_ && limit_ < kMaxLimit && growth_credit_ > 0) {
     --growth_credit_;
     ++limit_;
@@ -98,8 +112,33 @@ void ReadAdmission::record_latency(uint32_t granted_count, Duration latency, Ins
   }
 }
 
-void ReadAdmission::record_refusal(uint32_t granted_count) {
-  limit_ = std::clamp(granted_count / 2, kMinLimit, limit_);
+void ReadAdmission::record_refusal(uint32_t granted_count, uint32_t min_limit) {
+  reduce_limit(granted_count / 2, min_limit);
+}
+
+void ReadAdmission::reduce_limit(uint32_t limit, uint32_t min_limit) {
+  limit_ = std::min(limit_, std::max(limit, min_limit));
+  slow_reply_count_ = 0;
+}
+
+uint32_t ReadAdmission::get_granted_count(TenantId tenant) const {
+  const auto position = tenants_.find(tenant);
+  return position == tenants_.end() ? 0 : position->second.granted_count;
+}
+
+void ReadAdmission::record_tenant_refusal(TenantId tenant, uint32_t granted_count) {
+  update_tenant(tenant, [granted_count](TenantState& state) {
+    state.limit = std::clamp(granted_count / 2, 1U, state.limit);
+  });
+}
+
+void ReadAdmission::record_tenant_reply(TenantId tenant) {
+  const auto position = tenants_.find(tenant);
+  if (position == tenants_.end() || position->second.limit == kNoLimit) return;
+  update_tenant(tenant, [](TenantState& state) {
+    state.limit = state.limit < kMaxLimit ? state.limit + 1 : kNoLimit;
+  });
+  grant_available_permits();
 }
 
 }  // namespace cirrus::client

@@ -16,6 +16,11 @@ constexpr Duration kAvoidedCost = 1000h;
 // Added to the outstanding count, so that ordinary bursts do not move a key to another replica.
 constexpr uint32_t kBurstRequestCount = 32;
 constexpr int kAffinityCostRatio = 2;
+// A replica yields to one whose share of unserved requests is lower by this much, until its last
+// such request is kUnservedLifetime old.
+constexpr double kMaxUnservedExcess = 0.3;
+constexpr Duration kUnservedLifetime = 2s;
+constexpr Duration kRefusalLifetime = 200ms;
 constexpr uint32_t kReadsPerHedge = 10;
 constexpr uint32_t kBurstHedgeCount = 32;
 
@@ -31,17 +36,46 @@ void Replica::record_reply(Instant send_time, Instant now) {
   reply_time_ = now;
   answered_send_time_ = send_time;
   failures_ = {};
+  unserved_share_ -= unserved_share_ / kLatencySmoothing;
 }
 
-void Replica::record_failure(Instant now) { failures_.record_failure(kAvoidance, now); }
+void Replica::record_failure(Instant now) {
+  failures_.record_failure(kAvoidance, now);
+  record_unserved_request(now);
+}
+
+void Replica::record_refusal(Instant now) {
+  refusal_time_ = now;
+  record_unserved_request(now);
+}
+
+bool Replica::has_refused_recently(Instant now) const {
+  return now < refusal_time_ + kRefusalLifetime;
+}
+
+void Replica::record_unserved_request(Instant now) {
+  unserved_share_ += (1 - unserved_share_) / kLatencySmoothing;
+  unserved_time_ = now;
+}
+
+double Replica::get_unserved_share(Instant now) const {
+  return now < unserved_time_ + kUnservedLifetime ? unserved_share_ : 0;
+}
 
 Duration Replica::estimate_cost(Instant now) const {
   if (is_avoided(now)) return kAvoidedCost + failures_.get_remaining_avoidance(now);
-  return compute_cost(latency_);
+  constexpr double kMinServedShare = 0.01;
+  // The latency of the served requests alone would make a replica that refuses most look cheap.
+  const double served_share = std::max(1 - get_unserved_share(now), kMinServedShare);
+  return std::chrono::duration_cast<Duration>(compute_cost(latency_) / served_share);
 }
 
 bool Replica::should_yield_to(const Replica& other, Instant now) const {
-  if (is_avoided(now)) return true;
+  if (is_avoided(now)) return other.estimate_cost(now) < estimate_cost(now);
+  if (!other.is_avoided(now) &&
+      get_unserved_share(now) > other.get_unserved_share(now) + kMaxUnservedExcess) {
+    return true;
+  }
   const bool is_expired = now - reply_time_ > kLatencyLifetime;
   const Duration lasting_latency = is_expired ? Duration() : std::ranges::min(recent_latencies_);
   return compute_cost(std::max(lasting_latency, other.latency_)) >
@@ -54,9 +88,13 @@ Duration Replica::compute_cost(Duration latency) const {
 
 Replica& ReplicaSet::choose_replica(uint64_t key_hash, Instant now) const {
   Replica& preferred = *replicas_[key_hash % replicas_.size()];
-  Replica& cheapest = **std::ranges::min_element(
-      replicas_, {}, [now](const Replica* replica) { return replica->estimate_cost(now); });
-  return preferred.should_yield_to(cheapest, now) ? cheapest : preferred;
+  Replica* chosen = &preferred;
+  for (Replica* other : replicas_) {
+    if (other == &preferred || !preferred.should_yield_to(*other, now)) continue;
+    if (chosen == &preferred || other->estimate_cost(now) < chosen->estimate_cost(now))
+      chosen = other;
+  }
+  return *chosen;
 }
 
 std::vector<Replica*> ReplicaSet::rank_replicas(Instant now) const {
@@ -82,6 +120,11 @@ void ReplicaSet::refund_hedge() { hedge_debt_ -= std::min(hedge_debt_, kReadsPer
 bool ReplicaSet::has_replied_since(Instant time) const {
   return std::ranges::any_of(
       replicas_, [time](const Replica* replica) { return replica->get_reply_time() > time; });
+}
+
+bool ReplicaSet::has_refused_recently(Instant now) const {
+  return std::ranges::any_of(
+      replicas_, [now](const Replica* replica) { return replica->has_refused_recently(now); });
 }
 
 ReplicaSet& ReplicaRegistry::get_replica_set(const std::vector<rpc::Endpoint>& endpoints) {

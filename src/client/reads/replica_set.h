@@ -35,11 +35,17 @@ class Replica {
   void record_failure(Instant now);
   bool is_avoided(Instant now) const { return failures_.is_avoided(now); }
 
+  // A refusal does not make the replica the last choice: in an overload all replicas refuse, and a
+  // key that left its replica would miss the cache.
+  void record_refusal(Instant now);
+  bool has_refused_recently(Instant now) const;
+
   // The expected delay of one more request. Lower is better.
   Duration estimate_cost(Instant now) const;
 
   // Whether `other` is much cheaper. Latencies are noisy, so this replica's counts as higher only
-  // if each of its last replies was slow.
+  // if each of its last replies was slow. A slow disk shows in the share of unserved requests
+  // instead, because rows in memory still give fast replies.
   bool should_yield_to(const Replica& other, Instant now) const;
 
   // Closes the second streams of this client's watches at the node, and permits none until
@@ -55,6 +61,8 @@ class Replica {
 
  private:
   Duration compute_cost(Duration latency) const;
+  void record_unserved_request(Instant now);
+  double get_unserved_share(Instant now) const;
 
   rpc::Endpoint endpoint_;
   uint32_t outstanding_count_ = 0;
@@ -64,6 +72,10 @@ class Replica {
   Instant reply_time_;
   Instant answered_send_time_;
   PeerFailures failures_;
+  // Of the requests that failed, were refused or were overtaken. A moving average.
+  double unserved_share_ = 0;
+  Instant unserved_time_ = Instant::min();
+  Instant refusal_time_ = Instant::min();
   Instant watch_hedge_resume_time_ = Instant::min();
   Condition watch_hedges_suspended_;
 };
@@ -82,6 +94,8 @@ class ReplicaSet {
 
   // Whether any replica has served a read after `time`.
   bool has_replied_since(Instant time) const;
+
+  bool has_refused_recently(Instant now) const;
 
   void count_read();
   uint64_t get_read_count() const { return read_count_; }

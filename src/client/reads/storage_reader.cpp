@@ -73,6 +73,10 @@ StorageReader::Reaction StorageReader::classify_error(const Error& error) {
 Duration StorageReader::get_silence_timeout(const Replica& replica,
                                             const std::optional<Error>& failure) const {
   if (!failure.has_value()) return options_.replica_silence_timeout;
+  // The read is in a queue, and a repeated one would only lengthen that.
+  if (failure->code == ErrorCode::server_overloaded && !replica.is_avoided(runtime_.get_time())) {
+    return options_.max_hedge_delay;
+  }
   // A replica that answered but could not serve may be able to by now.
   if (classify_error(*failure) == Reaction::failover) return get_hedge_delay(replica);
   // One that is gone may have a replacement.

@@ -69,6 +69,7 @@ class StorageReader {
     Replica& replica;
     rpc::Call<Reply> call;
     Instant send_time;
+    bool is_hedge = false;  // As in ReadContext.
     // Set if the call failed and its result has been taken.
     std::optional<Error> taken_error;
   };
@@ -97,11 +98,18 @@ class StorageReader {
   Duration get_silence_timeout(const Replica& replica, const std::optional<Error>& failure) const;
   Suspension back_off(uint32_t failure_count);
 
+  template <typename Request>
+  rpc::Call<typename Request::Reply> send_read(const Replica& replica, Request& request,
+                                               bool is_hedge) {
+    if constexpr (requires { request.context; }) request.context.is_hedge = is_hedge;
+    return transport_.call(replica.get_endpoint(), request);
+  }
+
   // Continues after `first` has failed or is late: adds one replica at a time, and returns the
   // first conclusive answer. `answered` becomes the listener of `first`, which outlives the task.
   template <typename Request, typename Reply = typename Request::Reply>
-  Task<Result<Reply>> hedge_read(ReplicaSet& replicas, ReplicaCall<Reply>& first,
-                                 const Request& request, Condition& answered);
+  Task<Result<Reply>> hedge_read(ReplicaSet& replicas, ReplicaCall<Reply>& first, Request& request,
+                                 Condition& answered);
 
   // Locates the shard once, after all of `replicas` have been silent for stall_timeout, and returns
   // only if it has other replicas now. The requests in flight continue meanwhile.
@@ -137,9 +145,9 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
     {
       ReadAdmission& admission = replicas.get_admission();
       const uint32_t granted_count = admission.get_granted_count();
+      const uint32_t tenant_granted_count = admission.get_granted_count(tenant.id);
       Replica& replica = choose_replica(replicas, compute_checksum(target.begin, tenant.id));
-      ReplicaCall<Reply> first(replica, transport_.call(replica.get_endpoint(), request),
-                               runtime_.get_time());
+      ReplicaCall<Reply> first(replica, send_read(replica, request, false), runtime_.get_time());
       const auto record_latency = [&] {
         const Instant now = runtime_.get_time();
         if (kIsRowRead) admission.record_latency(granted_count, now - first.send_time, now);
@@ -149,6 +157,7 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
         if (reply.is_ok()) {
           replica.record_reply(first.send_time, runtime_.get_time());
           record_latency();
+          admission.record_tenant_reply(tenant.id);
           co_return reply;
         }
         first.taken_error = reply.get_error();
@@ -159,7 +168,14 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
                     wait_for_new_replicas(tenant, target, replicas));
       Result<Reply> reply = std::move(answer).value_or(Error{ErrorCode::wrong_shard, {}});
       if (reply.is_ok() || reply.has_error(ErrorCode::transaction_too_old)) record_latency();
-      if (reply.is_ok()) co_return reply;
+      if (reply.is_ok()) {
+        admission.record_tenant_reply(tenant.id);
+        co_return reply;
+      }
+      if (reply.has_error(ErrorCode::server_overloaded)) {
+        admission.record_refusal(granted_count, ReadAdmission::kMinOverloadLimit);
+        admission.record_tenant_refusal(tenant.id, tenant_granted_count);
+      }
       const Reaction reaction = classify_error(reply.get_error());
       if (reaction == Reaction::failover) admission.record_refusal(granted_count);
       if (reaction == Reaction::report) co_return reply;
@@ -172,7 +188,7 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
         // One that is overloaded but serves no read may have a hung disk, and a replacement.
         const bool is_serving =
             reply.has_error(ErrorCode::server_overloaded) &&
-            replicas.has_replied_since(runtime_.get_time() - options_.stall_timeout);
+            replicas.has_replied_since(runtime_.get_time() - options_.replica_silence_timeout);
         if (!is_serving) forget_shard(tenant, target);
         co_return reply;
       }
@@ -194,9 +210,11 @@ Task<Result<typename Request::Reply>> StorageReader::read_shard(TenantShards& te
 
 template <typename Request, typename Reply>
 Task<Result<Reply>> StorageReader::hedge_read(ReplicaSet& replicas, ReplicaCall<Reply>& first,
-                                              const Request& request, Condition& answered) {
+                                              Request& request, Condition& answered) {
   std::vector<Replica*> unused = replicas.rank_replicas(runtime_.get_time());
   std::erase(unused, &first.replica);
+  // The replicas that have refused a hedge. They return to `unused` once the read depends on them.
+  std::vector<Replica*> deferred;
   std::list<ReplicaCall<Reply>> hedges;
   std::vector<ReplicaCall<Reply>*> pending{&first};
   first.call.set_listener(answered);
@@ -220,14 +238,41 @@ Task<Result<Reply>> StorageReader::hedge_read(ReplicaSet& replicas, ReplicaCall<
                       [now](auto* late) { late->replica.record_failure(now); });
         co_return reply;
       }
-      sent.replica.record_failure(now);
+      if (!reply.has_error(ErrorCode::server_overloaded)) {
+        sent.replica.record_failure(now);
+      } else if (sent.is_hedge) {
+        CIRRUS_PROBE("a replica with a queue refuses a hedge");
+        deferred.push_back(&sent.replica);
+        pending.erase(ready);
+        continue;
+      } else {
+        sent.replica.record_refusal(now);
+        // Otherwise each refused read would cost an overloaded team three requests.
+        const auto is_overloaded = [now](auto* other) { return other->has_refused_recently(now); };
+        std::erase_if(unused, is_overloaded);
+        std::erase_if(deferred, is_overloaded);
+      }
       if (reaction == Reaction::relocate) co_return reply;
       if (!failure.has_value() || reaction == Reaction::failover) failure = reply.get_error();
       pending.erase(ready);
       continue;
     }
+    // Until this time, the read is expected from a replica that has it already.
+    const auto expected = std::ranges::find_if(
+        pending, [now](auto* sent) { return !sent->is_hedge && !sent->replica.is_avoided(now); });
+    const Instant due_time =
+        expected == pending.end() ? now : (*expected)->send_time + options_.max_hedge_delay;
+    const bool is_hedge = now < due_time;
+    if (!is_hedge) {
+      unused.insert(unused.end(), deferred.begin(), deferred.end());
+      deferred.clear();
+    }
     if (unused.empty()) {
       if (pending.empty()) co_return *failure;
+      if (!deferred.empty()) {
+        co_await answered.wait(std::min(due_time - now, options_.min_hedge_delay));
+        continue;
+      }
       if (co_await answered.wait(get_silence_timeout(pending.back()->replica, failure))) continue;
       // A repeated request would join the end of the same queue.
       const auto is_queued = [now](auto* sent) {
@@ -244,6 +289,11 @@ Task<Result<Reply>> StorageReader::hedge_read(ReplicaSet& replicas, ReplicaCall<
       co_await answered.wait(options_.stall_timeout);
       continue;
     }
+    if (is_hedge && (*next)->has_refused_recently(now)) {
+      deferred.push_back(*next);
+      unused.erase(next);
+      continue;
+    }
     if (!pending.empty() &&
         !admit_hedge(replicas, pending.back()->replica, pending.back()->send_time)) {
       co_await answered.wait(get_hedge_delay(pending.back()->replica));
@@ -252,8 +302,8 @@ Task<Result<Reply>> StorageReader::hedge_read(ReplicaSet& replicas, ReplicaCall<
     CIRRUS_PROBE("client sends a read to another replica");
     Replica& replica = **next;
     unused.erase(next);
-    pending.push_back(
-        &hedges.emplace_back(replica, transport_.call(replica.get_endpoint(), request), now));
+    pending.push_back(&hedges.emplace_back(replica, send_read(replica, request, is_hedge), now));
+    pending.back()->is_hedge = is_hedge;
     pending.back()->call.set_listener(answered);
     co_await answered.wait(get_hedge_delay(replica));
   }

@@ -31,6 +31,9 @@ struct StorageOptions {
   size_t max_reply_bytes = 256 * kKibibyte;
   // Reads that wait for a version, the disk or their turn. One tenant may hold half of them.
   size_t max_pending_read_count = 50'000;
+  // A client's read is refused if its tenant's queue for the disk or for a turn would delay it for
+  // longer. It is also refused once it has waited for the disk for twice as long.
+  Duration max_read_queue_delay = 200ms;
   size_t max_concurrent_load_count = 16;
   // The reads of one tenant in one event-loop turn; a read counts once more for each KiB.
   size_t tenant_turn_budget = 256;

@@ -35,6 +35,7 @@ void randomize_options(Random& random, StorageOptions& options) {
   if (random.draw_boolean())
     options.max_replay_versions = random.draw_between(1, 5) * kVersionsPerSecond;
   randomize_size(random, options.fetch_batch_bytes, 8, 16);
+  if (random.draw_boolean(0.3)) options.max_read_queue_delay = random.draw_duration(5ms, 200ms);
   // Each batch changes files, so the two durations keep their proportion.
   options.checkpoint_lifetime = 10 * options.persist_interval;
 }

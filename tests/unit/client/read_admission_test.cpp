@@ -72,5 +72,25 @@ TEST_F(ReadAdmissionTest, RefusalsOfOneBurstHalveTheLimitOnce) {
   EXPECT_EQ(admission_.get_limit(), kLimit / 2);
 }
 
+TEST_F(ReadAdmissionTest, RefusedTenantKeepsOnePermitAndDelaysNoOther) {
+  request_permits(1, 1);
+  admission_.record_tenant_refusal(1, 1);
+  const auto& second_permit = request_permits(1, 1);
+  EXPECT_FALSE(second_permit.is_granted());
+  EXPECT_TRUE(request_permits(2, 100).is_granted());
+  admission_.record_tenant_reply(1);
+  EXPECT_TRUE(second_permit.is_granted());
+}
+
+TEST_F(ReadAdmissionTest, SlowRepliesRestoreTheLimitAfterAnOverload) {
+  admission_.record_latency(1, 1ms, {});
+  admission_.record_refusal(1, ReadAdmission::kMinOverloadLimit);
+  EXPECT_EQ(admission_.get_limit(), ReadAdmission::kMinOverloadLimit);
+  for (int index = 0; index < 2000; ++index) {
+    admission_.record_latency(admission_.get_limit(), 100ms, {});
+  }
+  EXPECT_EQ(admission_.get_limit(), ReadAdmission::kMinLimit);
+}
+
 }  // namespace
 }  // namespace cirrus::client

@@ -48,6 +48,28 @@ TEST_F(ReplicaChoice, SlowReplicaIsTriedAgainOnceItsLatencyIsOld) {
   EXPECT_EQ(&replicas_.choose_replica(0, now_ + 2s), &preferred_);
 }
 
+TEST_F(ReplicaChoice, LightClientAvoidsASlowDiskDespiteFastRepliesFromMemory) {
+  Instant now = now_;
+  int slow_read_count = 0;
+  for (int index = 0; index < 1000; ++index, now += 250ms) {
+    Replica& replica = replicas_.choose_replica(0, now);
+    if (&replica == &preferred_ && ++slow_read_count % 2 == 0) {
+      replica.record_failure(now);
+    } else {
+      replica.record_reply(now - 3ms, now);
+    }
+  }
+  EXPECT_LT(slow_read_count, 250);
+}
+
+TEST_F(ReplicaChoice, KeysStayAtTheirReplicasWhileAllRefuse) {
+  for (int index = 0; index < 20; ++index) {
+    for (Replica* replica : replicas_.get_replicas()) replica->record_refusal(now_);
+  }
+  preferred_.record_refusal(now_);
+  EXPECT_EQ(&replicas_.choose_replica(0, now_), &preferred_);
+}
+
 TEST_F(ReplicaChoice, LightClientKeepsToTheHashedReplicaDespiteNoise) {
   constexpr int kReadCount = 10'000;
   Random random(1);

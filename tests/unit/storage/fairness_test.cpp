@@ -45,6 +45,19 @@ TEST(FairSemaphore, TenantGetsAQuarterOfThePermitsInItsTurn) {
   EXPECT_EQ(order, "xxxxxxxxaabaccaac");
 }
 
+TEST(FairSemaphore, TenantIsCongestedIfItsQueueExceedsTheDelayAtItsRate) {
+  FairSemaphore semaphore(1);
+  const Instant start_time;
+  std::deque<FairSemaphore::Permit> permits;
+  for (int index = 0; index < 21; ++index) permits.emplace_back(semaphore, 1, start_time);
+  EXPECT_FALSE(semaphore.is_congested(1, 200ms, start_time + 10ms));
+  EXPECT_TRUE(semaphore.is_congested(1, 200ms, start_time + 100ms));
+  EXPECT_FALSE(semaphore.is_congested(2, 200ms, start_time + 100ms));
+  for (int index = 0; index < 10; ++index) permits.pop_front();
+  EXPECT_FALSE(semaphore.is_congested(1, 200ms, start_time + 190ms));
+  EXPECT_TRUE(semaphore.is_congested(1, 200ms, start_time + 210ms));
+}
+
 // Clients of one semaphore that request their next permit when they release one.
 struct ClosedLoop {
   static constexpr size_t kPermitCount = 64;

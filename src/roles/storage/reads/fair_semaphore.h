@@ -26,7 +26,9 @@ class FairSemaphore {
   // Destroying it releases the permit, or withdraws the request for it.
   class Permit {
    public:
-    Permit(FairSemaphore& semaphore, TenantId tenant) : semaphore_(semaphore) {
+    // Only is_congested() uses `request_time`.
+    Permit(FairSemaphore& semaphore, TenantId tenant, Instant request_time = {})
+        : semaphore_(semaphore), tenant_(tenant), request_time_(request_time) {
       semaphore_.request(*this, tenant);
     }
     Permit(const Permit&) = delete;
@@ -37,8 +39,15 @@ class FairSemaphore {
 
     bool is_granted() const { return is_granted_; }
 
-    // Unlike the next, it needs no coroutine. Requires: !is_granted().
-    Suspension wait_for_grant(Duration timeout) { return granted_.wait(timeout); }
+    // Waits for the grant, at most for `queue_timeout`. If nothing at all is granted in that time,
+    // the cause is a stall and not a backlog, and only `timeout` applies. Requires: !is_granted().
+    Task<> wait_in_queue(Duration queue_timeout, Duration timeout) {
+      const size_t grant_count = semaphore_.grant_count_;
+      co_await granted_.wait(std::min(queue_timeout, timeout));
+      if (!is_granted_ && semaphore_.grant_count_ == grant_count && timeout > queue_timeout) {
+        co_await granted_.wait(timeout - queue_timeout);
+      }
+    }
 
     Task<> wait_until_granted() {
       while (!is_granted_) co_await granted_.wait();
@@ -55,6 +64,11 @@ class FairSemaphore {
     }
 
     FairSemaphore& semaphore_;
+    TenantId tenant_;
+    Instant request_time_;
+    // The counts of the tenant's queue at that time.
+    size_t earlier_request_count_ = 0;
+    size_t earlier_grant_count_ = 0;
     ListHook tenant_hook_;
     ListHook arrival_hook_;
     bool is_granted_ = false;
@@ -64,12 +78,33 @@ class FairSemaphore {
   explicit FairSemaphore(size_t permit_count)
       : available_count_(permit_count), grants_per_turn_(permit_count / 4) {}
 
+  // Whether a new request of `tenant` would wait for over `max_delay`, at the rate of its grants
+  // since the request of its oldest waiter. A burst is too young to have a rate.
+  bool is_congested(TenantId tenant, Duration max_delay, Instant now) const {
+    if (waiters_.empty()) return false;
+    const auto position = queues_.find(tenant);
+    if (position == queues_.end() || position->second.waiters.empty()) return false;
+    const TenantQueue& queue = position->second;
+    const Permit& oldest = queue.waiters.front();
+    const Duration age = now - oldest.request_time_;
+    if (age < max_delay / 4) return false;
+    const auto waiter_count =
+        static_cast<int64_t>(queue.request_count - oldest.earlier_request_count_);
+    const auto grant_count = static_cast<int64_t>(
+        std::max({queue.grant_count - oldest.earlier_grant_count_, grants_per_turn_, size_t{1}}));
+    return age * waiter_count / grant_count > max_delay;
+  }
+
  private:
   template <ListHook Permit::* kHook>
   using PermitList =
       boost::intrusive::list<Permit, boost::intrusive::member_hook<Permit, ListHook, kHook>,
                              boost::intrusive::constant_time_size<false>>;
-  using TenantQueue = PermitList<&Permit::tenant_hook_>;
+  struct TenantQueue {
+    PermitList<&Permit::tenant_hook_> waiters;
+    size_t request_count = 0;
+    size_t grant_count = 0;
+  };
 
   void request(Permit& permit, TenantId tenant) {
     if (available_count_ > 0) {
@@ -79,23 +114,27 @@ class FairSemaphore {
     }
     const auto [queue, is_new] = queues_.try_emplace(tenant);
     if (is_new) rotation_.push_back(tenant);
-    queue->second.push_back(permit);
+    permit.earlier_request_count_ = queue->second.request_count++;
+    permit.earlier_grant_count_ = queue->second.grant_count;
+    queue->second.waiters.push_back(permit);
     waiters_.push_back(permit);
   }
 
   void release() {
     if (!waiters_.empty() && ++grant_count_ % kOldestGrantInterval == 0) {
+      ++queues_[waiters_.front().tenant_].grant_count;
       return waiters_.front().grant();
     }
     for (; !rotation_.empty(); rotation_.pop_front()) {
       TenantQueue& queue = queues_[rotation_.front()];
-      if (queue.empty()) {
+      if (queue.waiters.empty()) {
         queues_.erase(rotation_.front());
         turn_grant_count_ = 0;
         continue;
       }
-      queue.front().grant();
-      if (++turn_grant_count_ < grants_per_turn_ && !queue.empty()) return;
+      ++queue.grant_count;
+      queue.waiters.front().grant();
+      if (++turn_grant_count_ < grants_per_turn_ && !queue.waiters.empty()) return;
       turn_grant_count_ = 0;
       rotation_.push_back(rotation_.front());
       rotation_.pop_front();

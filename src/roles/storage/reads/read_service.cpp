@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kFullReplyCount = 32;
 
+// A hedge tolerates a queue that is this many times shorter, so it takes only idle capacity.
+constexpr int kHedgeDelayDivisor = 20;
+
 constexpr size_t kMaxSplitKeyCount = 10'000;
 
 OptionalValue decode_value(OptionalValue stored_value) {
@@ -45,6 +48,10 @@ bool authorize(TenantId tenant, rpc::ReplyHandle& handle) {
   handle.fail(make_error(ErrorCode::permission_denied,
                          "the credential does not permit reads of tenant {:016x}", tenant));
   return false;
+}
+
+bool is_internal(const ReadContext& context, const rpc::Principal& caller) {
+  return context.is_internal && caller.access == rpc::Access::node;
 }
 
 auto append_rows_to(GetRangeReply& reply) {
@@ -161,7 +168,7 @@ Status ReadService::admit_read(const ReadContext& context, const rpc::Principal&
   if (context.version < state_.get_oldest_readable_version()) {
     return state_.check_readable({}, {}, context.version);
   }
-  if (context.is_internal && caller.access == rpc::Access::node) return Status();
+  if (is_internal(context, caller)) return Status();
   return meter_.admit_operation(context.tenant);
 }
 
@@ -183,6 +190,7 @@ void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& res
   const bool can_run =
       reader_.has_version(get_read_point(request.context)) && turns_.can_run(tenant, responder);
   if (can_run && try_get_value(request, responder)) return;
+  if (!admit_to_turn_queue(request.context, responder)) return;
   if (std::optional<Slot> slot = acquire_read_slot(tenant, request.key.size(), responder)) {
     tasks_.spawn(
         finish_get_value(std::move(request), std::move(responder), can_run, *std::move(slot)));
@@ -225,7 +233,10 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
   }
   while (std::exchange(has_missed, false) || !try_get_value(request, responder)) {
     if (reader_.has_version(point)) {
-      status = co_await reader_.load_key(tenant, make_absolute_key(tenant, request.key));
+      status = co_await reader_.load_key(
+          tenant, make_absolute_key(tenant, request.key),
+          get_max_queue_delay(request.context, responder.get_principal()));
+      if (!accept_load(status, request.context, responder)) co_return;
     } else {
       status = co_await reader_.wait_for_version(point);
     }
@@ -253,6 +264,7 @@ void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& res
     scan_.limits.byte_count = std::min<size_t>(scan_.limits.byte_count, request.byte_limit);
   }
   scan_.is_reverse = request.is_reverse;
+  scan_.max_queue_delay = get_max_queue_delay(context, responder.get_principal());
   scan_.is_stopped = false;
   range_reply_.rows.clear();
 
@@ -264,6 +276,8 @@ void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& res
     }
     reader_.scan_in_memory(scan_, append_rows_to(range_reply_));
     if (scan_.is_finished()) return send_rows(scan_, range_reply_, responder);
+  } else if (!admit_to_turn_queue(context, responder)) {
+    return;
   }
   if (std::optional<Slot> slot =
           acquire_read_slot(context.tenant, get_key_bytes(scan_.range), responder)) {
@@ -284,8 +298,10 @@ Task<> ReadService::finish_get_range(ReadContext context, RangeScan scan, GetRan
   if (!accept(status, responder)) co_return;
   const auto append_row = append_rows_to(reply);
   status = co_await reader_.scan(scan, append_row);
-  record_delayed_read(context.tenant, start_time, load_start_time);
-  if (accept(status, responder)) send_rows(scan, reply, responder);
+  if (!status.has_error(ErrorCode::server_overloaded)) {
+    record_delayed_read(context.tenant, start_time, load_start_time);
+  }
+  if (accept_load(status, context, responder)) send_rows(scan, reply, responder);
 }
 
 void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
@@ -463,13 +479,41 @@ Task<Status> ReadService::wait_until_readable(ReadContext context, const KeyRang
   co_return check_tenant_range(context.tenant, range.begin, range.end, context.version);
 }
 
+Duration ReadService::get_max_queue_delay(const ReadContext& context,
+                                          const rpc::Principal& caller) const {
+  if (is_internal(context, caller)) return kNoTimeout;
+  return state_.options.max_read_queue_delay / (context.is_hedge ? kHedgeDelayDivisor : 1);
+}
+
+bool ReadService::admit_to_turn_queue(const ReadContext& context, rpc::ReplyHandle& handle) {
+  const Duration max_delay = get_max_queue_delay(context, handle.get_principal());
+  if (!turns_.is_congested(context.tenant, max_delay)) return true;
+  CIRRUS_PROBE("storage refuses a read because of its queue for a turn");
+  return accept_load(
+      make_error(ErrorCode::server_overloaded,
+                 "the tenant's reads wait for their turn for over {} ms", max_delay / 1ms),
+      context, handle);
+}
+
+bool ReadService::accept_load(const Status& status, const ReadContext& context,
+                              rpc::ReplyHandle& handle) {
+  if (status.has_error(ErrorCode::server_overloaded) && !context.is_hedge) {
+    count_refusal(context.tenant);
+  }
+  return accept(status, handle);
+}
+
+void ReadService::count_refusal(TenantId tenant) {
+  ++rejected_read_count_;
+  meter_.count_shed_operation(tenant);
+}
+
 std::optional<ReadService::Slot> ReadService::acquire_read_slot(TenantId tenant, size_t held_bytes,
                                                                 rpc::ReplyHandle& handle) {
   std::optional<Slot> slot = read_slots_.try_acquire(tenant, 1 + held_bytes / kKibibyte);
   if (slot.has_value()) return slot;
   CIRRUS_PROBE("storage refuses a read because its queue is full");
-  ++rejected_read_count_;
-  meter_.count_shed_operation(tenant);
+  count_refusal(tenant);
   handle.fail(make_error(ErrorCode::server_overloaded, "the storage node has {} pending reads",
                          get_pending_read_count()));
   return std::nullopt;

@@ -74,6 +74,13 @@ class ReadService {
   Status check_tenant_range(TenantId tenant, BytesView begin, BytesView end, Version version) const;
   Task<Status> wait_until_readable(ReadContext context, const KeyRange& range);
 
+  Duration get_max_queue_delay(const ReadContext& context, const rpc::Principal& caller) const;
+  // Fails the call if the tenant's reads wait too long for their turns.
+  bool admit_to_turn_queue(const ReadContext& context, rpc::ReplyHandle& handle);
+  // Fails the call unless `status` is a success, and counts a refusal.
+  bool accept_load(const Status& status, const ReadContext& context, rpc::ReplyHandle& handle);
+  void count_refusal(TenantId tenant);
+
   // Fails the call if the tenant has too many pending reads. One counts once more for each KiB
   // of `held_bytes`.
   std::optional<Slot> acquire_read_slot(TenantId tenant, size_t held_bytes,

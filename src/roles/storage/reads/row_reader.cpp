@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
-#include "runtime/combinators.h"
 
 namespace cirrus::storage {
 namespace {
@@ -45,6 +44,11 @@ auto attempt_load(Engine& engine, const auto& load, std::optional<Version> versi
   return blocks.run_attempt([&] { return run_load(engine, load, ReadMode::memory_only, version); });
 }
 
+Error make_queue_error(Duration max_queue_delay) {
+  return make_error(ErrorCode::server_overloaded,
+                    "the tenant's reads wait for the disk for over {} ms", max_queue_delay / 1ms);
+}
+
 auto apply_limits(RangeScan& scan, RowVisitor visit) {
   return [&scan, visit](BytesView key, BytesView value) {
     return visit(key, value) && scan.limits.deduct_row(key, value);
@@ -61,17 +65,24 @@ auto RowReader::charge_steps_on_return(BytesView key) {
 }
 
 // Repeats the memory_only attempt with the blocks that it has missed, and else uses a disk thread.
-// Returns nothing after kLoadTimeout.
+// Returns nothing after kLoadTimeout. Every error but server_overloaded is the engine's.
 template <typename Load>
 Task<std::optional<Result<typename Load::Output>>> RowReader::load_from_disk(
-    TenantId tenant, const Load& load, std::optional<Version> version, MissedBlocks& blocks) {
+    TenantId tenant, const Load& load, std::optional<Version> version, MissedBlocks& blocks,
+    Duration max_queue_delay) {
   Runtime& runtime = state_.get_runtime();
   const Instant deadline = runtime.get_time() + kLoadTimeout;
   const auto get_timeout = [&] { return std::max(deadline - runtime.get_time(), Duration()); };
+  const Duration queue_timeout = 2 * std::min(max_queue_delay, kLoadTimeout);
+  const auto refuse_load = [&]() -> std::optional<Result<typename Load::Output>> {
+    if (queue_timeout >= kLoadTimeout || get_timeout() == Duration()) return std::nullopt;
+    CIRRUS_PROBE("a read times out in the queue for the disk");
+    return make_queue_error(queue_timeout);
+  };
   if (blocks.has_requests() && ++missed_load_count_ % kBufferedLoadInterval != 0) {
-    FairSemaphore::Permit permit(direct_load_permits_, tenant);
-    if (!permit.is_granted()) co_await permit.wait_for_grant(kLoadTimeout);
-    if (!permit.is_granted()) co_return std::nullopt;
+    FairSemaphore::Permit permit(direct_load_permits_, tenant, runtime.get_time());
+    if (!permit.is_granted()) co_await permit.wait_in_queue(queue_timeout, get_timeout());
+    if (!permit.is_granted()) co_return refuse_load();
     while (blocks.has_requests()) {
       const auto reads = runtime.get_disk().read_directly(blocks.take_requests());
       if (!co_await reads.wait(get_timeout())) co_return std::nullopt;
@@ -84,17 +95,29 @@ Task<std::optional<Result<typename Load::Output>>> RowReader::load_from_disk(
     }
   }
   blocks = {};
-  auto job = [engine = state_.engine, load, version] {
+  FairSemaphore::Permit permit(load_permits_, tenant, runtime.get_time());
+  if (!permit.is_granted()) co_await permit.wait_in_queue(queue_timeout, get_timeout());
+  if (!permit.is_granted()) co_return refuse_load();
+  const auto job = start_engine_job([engine = state_.engine, load, version] {
     return run_load(*engine, load, ReadMode::blocking, version);
-  };
-  co_return co_await run_with_timeout(run_engine_job(tenant, std::move(job)), get_timeout());
+  });
+  if (!co_await job.wait(get_timeout())) co_return std::nullopt;
+  co_return std::move(job.get_value());
 }
 
 // A hung disk and damage both give the client a retryable error, because a teammate can answer.
 template <typename Load>
 Task<Result<typename Load::Output>> RowReader::load_from_engine(TenantId tenant,
                                                                 const RowTable::Pin& pin,
-                                                                const Load& load, bool is_inline) {
+                                                                const Load& load, bool is_inline,
+                                                                Duration max_queue_delay) {
+  // This precedes the engine's attempt, which costs many times as much as a refusal.
+  const Instant now = state_.get_runtime().get_time();
+  if (direct_load_permits_.is_congested(tenant, max_queue_delay, now) ||
+      load_permits_.is_congested(tenant, max_queue_delay, now)) {
+    CIRRUS_PROBE("storage refuses a read because of its queue for the disk");
+    co_return make_queue_error(max_queue_delay);
+  }
   const std::optional<Version> version = pin.get_engine_version();
   MissedBlocks blocks;
   if (is_inline && turns_.has_budget(tenant)) {
@@ -103,7 +126,7 @@ Task<Result<typename Load::Output>> RowReader::load_from_engine(TenantId tenant,
     auto output = attempt_load(*state_.engine, load, version, blocks);
     if (output.is_ok()) co_return output;
   }
-  auto result = co_await load_from_disk(tenant, load, version, blocks);
+  auto result = co_await load_from_disk(tenant, load, version, blocks, max_queue_delay);
   if (!result.has_value()) {
     CIRRUS_PROBE("a storage read times out on the disk");
     co_return make_error(ErrorCode::process_behind, "a disk read has taken over {} s",
@@ -112,8 +135,9 @@ Task<Result<typename Load::Output>> RowReader::load_from_engine(TenantId tenant,
   if (result->is_ok()) {
     if (version == pin.get_engine_version()) co_return *std::move(result);
     CIRRUS_PROBE("a batch with operands overtakes a storage read");
-    co_return co_await load_from_engine(tenant, pin, load, is_inline);
+    co_return co_await load_from_engine(tenant, pin, load, is_inline, kNoTimeout);
   }
+  if (result->has_error(ErrorCode::server_overloaded)) co_return *std::move(result);
   CIRRUS_PROBE("storage detects damage during a read");
   state_.termination.fail(result->get_error());
   co_return make_error(ErrorCode::process_behind, "the node must be repaired: {}",
@@ -170,10 +194,10 @@ Task<Result<std::optional<Bytes>>> RowReader::get(Bytes key, ReadPoint point) {
   }
 }
 
-Task<Status> RowReader::load_key(TenantId tenant, Bytes key) {
+Task<Status> RowReader::load_key(TenantId tenant, Bytes key, Duration max_queue_delay) {
   const RowTable::Pin pin(state_.rows);
   const ValueLoad load{std::move(key)};
-  const auto loaded = co_await load_from_engine(tenant, pin, load, true);
+  const auto loaded = co_await load_from_engine(tenant, pin, load, true, max_queue_delay);
   CIRRUS_CO_RETURN_IF_ERROR(loaded);
   state_.rows.cache_value(load.key, loaded->value, loaded->engine_version);
   state_.memory.request_eviction();
@@ -208,7 +232,8 @@ Task<Status> RowReader::scan(RangeScan& scan, RowVisitor visit) {
     const RowTable::Pin pin(state_.rows);
     const RangeLoad load{scan.range, scan.is_reverse,
                          is_inline ? get_inline_limits(load_limits) : load_limits};
-    const auto loaded = co_await load_from_engine(tenant, pin, load, is_inline);
+    const auto loaded = co_await load_from_engine(tenant, pin, load, is_inline,
+                                                  std::exchange(scan.max_queue_delay, kNoTimeout));
     CIRRUS_CO_RETURN_IF_ERROR(loaded);
     readable = co_await wait_until_readable(scan.range, scan.point);
     CIRRUS_CO_RETURN_IF_ERROR(readable);

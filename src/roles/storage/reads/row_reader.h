@@ -28,6 +28,8 @@ struct RangeScan {
   bool is_reverse = false;
   // Reads every persisted row from the engine, and caches none.
   bool bypasses_cache = false;
+  // As in RowReader::load_key(). It applies to the first load only, which discards no disk read.
+  Duration max_queue_delay = kNoTimeout;
   // Set when a limit or the visitor has ended the scan.
   bool is_stopped = false;
 
@@ -63,21 +65,25 @@ class RowReader {
   Task<Status> scan(RangeScan& scan, RowVisitor visit);
 
   // Waits behind the other disk reads of `tenant`. On success the row table has the key's value
-  // until the caller next suspends.
-  Task<Status> load_key(TenantId tenant, Bytes key);
+  // until the caller next suspends. Fails with server_overloaded if the wait is expected to exceed
+  // `max_queue_delay`, or has lasted twice as long.
+  Task<Status> load_key(TenantId tenant, Bytes key, Duration max_queue_delay = kNoTimeout);
 
   // Runs `function` on a disk thread, in the tenant's turn.
   template <typename Function>
   Task<std::invoke_result_t<Function&>> run_engine_job(TenantId tenant, Function function) {
-    FairSemaphore::Permit permit(load_permits_, tenant);
+    FairSemaphore::Permit permit(load_permits_, tenant, state_.get_runtime().get_time());
     co_await permit.wait_until_granted();
-    ++disk_read_count_;
-    const auto job =
-        state_.get_runtime().get_disk().run(DiskLane::storage_read, std::move(function));
+    const auto job = start_engine_job(std::move(function));
     co_return std::move(co_await job);
   }
 
  private:
+  // Requires: a permit of load_permits_.
+  auto start_engine_job(auto function) {
+    ++disk_read_count_;
+    return state_.get_runtime().get_disk().run(DiskLane::storage_read, std::move(function));
+  }
   Version get_frontier(ReadPoint point) const {
     return point.is_known_committed ? state_.versions.get_applied()
                                     : state_.versions.get_committed();
@@ -87,12 +93,14 @@ class RowReader {
   bool consume_loaded_rows(const LoadedRows& loaded, RangeScan& scan, RowVisitor visit);
   template <typename Load>
   Task<Result<typename Load::Output>> load_from_engine(TenantId tenant, const RowTable::Pin& pin,
-                                                       const Load& load, bool is_inline);
+                                                       const Load& load, bool is_inline,
+                                                       Duration max_queue_delay);
   template <typename Load>
   Task<std::optional<Result<typename Load::Output>>> load_from_disk(TenantId tenant,
                                                                     const Load& load,
                                                                     std::optional<Version> version,
-                                                                    MissedBlocks& blocks);
+                                                                    MissedBlocks& blocks,
+                                                                    Duration max_queue_delay);
 
   // A load by direct reads needs no thread, so this many times more of them may run.
   static constexpr size_t kDirectLoadFactor = 4;

@@ -19,7 +19,7 @@ auto TurnScheduler::join_queue(auto& queues, uint64_t id) {
 Task<> TurnScheduler::wait_for_turn(TenantId tenant) {
   CIRRUS_PROBE("a tenant's read waits for a later turn");
   const auto leave_queue = join_queue(queues_, tenant);
-  FairSemaphore::Permit permit(queues_[tenant].head, tenant);
+  FairSemaphore::Permit permit(queues_[tenant].head, tenant, scheduler_.get_time());
   co_await permit.wait_until_granted();
   while (!has_budget(tenant)) co_await wait_for_phase(TurnPhase::next_turn);
 }

@@ -30,6 +30,13 @@ class TurnScheduler {
   // Whether a new read may run now.
   bool can_run(TenantId tenant) const { return has_budget(tenant) && !queues_.contains(tenant); }
 
+  // Whether a new read would wait for its turn for over `max_delay`.
+  bool is_congested(TenantId tenant, Duration max_delay) const {
+    const auto position = queues_.find(tenant);
+    return position != queues_.end() &&
+           position->second.head.is_congested(tenant, max_delay, scheduler_.get_time());
+  }
+
   // Returns once the tenant has budget and its earlier waiters have run.
   Task<> wait_for_turn(TenantId tenant);
 
