@@ -50,3 +50,17 @@ the advice. It now keeps its term.
 
 A model that had not written the confirmation read it against this page, and found no defect: a timeout or a closed log fails it, and each role records a version in the turn in which it sends it.
 A witness proves only that it has kept running, so one without a transaction role may know of no commit, which is the limit that the guarantees state. The review ran no new test.
+
+## A witness that restarts
+
+An independent model restored all disks but one without marks. The recovery waited, because a running storage node knew a later commit. That node then restarted, its report fell to its durable
+version, and the same controller served without the commit (4 of 4 runs on real processes).
+
+| Option | Verdict |
+|---|---|
+| Keep the maximum in the controller | Needed for the first 500 ms, but a blocked controller resigns after 20 s. |
+| The witness or the fenced logs store the version | A new file or log record, and it is lost with that one disk. |
+| The register stores it with the generation | Chosen. It is written only while the logs of a group that have answered all lack it, and after the nodes have had time to register, because a write gives an old register the newest stamp. |
+
+Current logs end the wait, and a plan lists the commits up to that version as a loss. Tests: `RestartedWitness.*`; the model's script now passes. If the witness and the controller both fail within
+those 500 ms, the version is still forgotten.

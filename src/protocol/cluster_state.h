@@ -159,8 +159,11 @@ struct Generation {
   bool is_metadata_in_one_group = false;
   // Whether the metadata is empty at `start_version`, because its logs are lost.
   bool resets_metadata = false;
+  // Set if a node has known this version to be committed while the logs of a group lacked it.
+  std::optional<Version> witnessed_version;
   CIRRUS_STORED_FIELDS((1, id), (2, begin_version), (3, recovery_version), (4, start_version),
-                       (5, log_groups), (6, is_metadata_in_one_group), (10, resets_metadata));
+                       (5, log_groups), (6, is_metadata_in_one_group), (10, resets_metadata),
+                       (11, witnessed_version));
 
   size_t get_group_index(StreamId stream) const {
     return is_metadata_in_one_group ? get_log_group_index(stream, log_groups.size())

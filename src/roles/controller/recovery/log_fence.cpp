@@ -82,6 +82,16 @@ Version LogFence::find_seen_committed_version() const {
   return version;
 }
 
+bool LogFence::has_group_without(Version version) const {
+  return std::ranges::any_of(groups_, [&](const FencedGroup& group) {
+    std::optional<Version> last_version;
+    for (const FencedReplica& replica : group) {
+      if (replica.reply) last_version = std::max(last_version, {replica.reply->durable_version});
+    }
+    return last_version.value_or(version) < version;
+  });
+}
+
 bool LogFence::is_live_log_pending() const {
   const NodeRegistry& registry = context_.registry;
   return std::ranges::any_of(groups_, [&](const FencedGroup& group) {

@@ -19,6 +19,9 @@ class LogFence {
   // Returns the highest version that any log, even a damaged one, has reported as committed.
   Version find_seen_committed_version() const;
 
+  // Whether logs of some group have answered, and all of those end below `version`.
+  bool has_group_without(Version version) const;
+
   // Whether a log on a live node has yet to answer its first request.
   bool is_live_log_pending() const;
 

@@ -150,6 +150,24 @@ Task<Status> Recovery::write_waiting_requests() {
   co_return co_await store.write(store.begin_change());
 }
 
+// The witness may have that version only in its memory, so the wait for the current logs must not
+// depend on it, or on this controller. A marked restore waits for an operator anyway.
+Task<Status> Recovery::write_witnessed_version(const LogFence& fence) {
+  const ClusterState& stored = context_.store.get_state();
+  const Version version = get_known_committed_version(false);
+  const Generation& generation = stored.generations.back();
+  if (version <= generation.witnessed_version.value_or(generation.start_version) ||
+      !fence.has_group_without(version) || is_forced() ||
+      stored.history.lineage.has_pending_restore() ||
+      context_.registry.get_clock() - start_time_ < context_.options.max_registration_wait) {
+    co_return Status();
+  }
+  CIRRUS_PROBE("a recovery records a committed version that the logs lack");
+  ClusterState state = stored;
+  state.generations.back().witnessed_version = version;
+  co_return co_await context_.store.write(std::move(state));
+}
+
 // Ends the commits of the register's last generation, and of the one in this node's view, which
 // differs if the claim has read the other history. A fork goes to the register, so that the cluster
 // waits for an operator even if the node that has shown it stops.
@@ -270,8 +288,11 @@ RecoveryKind Recovery::classify_recovery(const RecoveryPoint& point) const {
 Version Recovery::get_known_committed_version(bool is_forced) const {
   const std::vector<Generation>& generations = context_.store.get_state().generations;
   if (generations.empty()) return 0;
-  return is_forced ? generations.back().start_version
-                   : find_committed_version(context_.registry, generations.back());
+  const Generation& generation = generations.back();
+  if (is_forced) return generation.start_version;
+  return std::max(
+      find_committed_version(context_.registry, generation),
+      witnessed_point_.timeline == generation.start_version ? witnessed_point_.version : 0);
 }
 
 Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration elapsed) {
@@ -290,6 +311,8 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
   if (!is_loss_accepted) {
     conditions.known_committed_version =
         std::max(conditions.known_committed_version, fence.get_witnesses().get_committed_version());
+    witnessed_point_ = {context_.store.get_state().generations.back().start_version,
+                        conditions.known_committed_version};
   }
   Result<RecoveryPoint> point = fence.choose_point(conditions);
   // No state names every restored disk, so only an operator knows that all their nodes run.
@@ -339,7 +362,8 @@ Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
     }
     co_await context_.nodes_changed.wait();
     CIRRUS_CO_RETURN_IF_ERROR(history_guard_.check_register());
-    const Status status = co_await write_waiting_requests();
+    Status status = co_await write_waiting_requests();
+    if (status.is_ok()) status = co_await write_witnessed_version(fence);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
 }

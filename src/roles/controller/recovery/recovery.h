@@ -48,6 +48,7 @@ class Recovery {
   Task<Result<RecoveredGeneration>> run_attempt();
   Task<Status> claim_register();
   Task<Status> write_waiting_requests();
+  Task<Status> write_witnessed_version(const LogFence& fence);
   Task<> stop_generation();
   Task<Result<RecoveryPoint>> wait_for_fence(const LogFence& fence);
   Task<Status> write_accepted_plan(const LogFence& fence, const RecoveryPoint& point);
@@ -79,6 +80,8 @@ class Recovery {
   Duration start_time_ = last_progress_time_;
   std::optional<TeamWait> team_wait_;  // It spans attempts.
   StoredRecoveryPlan checked_plan_;    // Of the last successful check_accepted_plan().
+  // The highest version that a node has reported as committed. A restarted node may report less.
+  HistoryPoint witnessed_point_;
   TailSourceFailures source_failures_;
   bool is_starting_roles_ = false;
   bool has_recruitment_failed_ = false;

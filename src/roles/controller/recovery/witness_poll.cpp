@@ -42,7 +42,7 @@ bool has_absent_log(const std::vector<FencedGroup>& groups, const std::string& z
 }  // namespace
 
 Version find_committed_version(const NodeRegistry& registry, const Generation& generation) {
-  Version version = generation.start_version;
+  Version version = generation.witnessed_version.value_or(generation.start_version);
   for (const auto& [id, record] : registry.get_records()) {
     version = std::max(version, get_reported_version(record.report, generation.start_version));
   }
