@@ -246,8 +246,13 @@ def test_malformed_frame_closes_only_its_connection(small_cluster, payload):
         with contextlib.suppress(ConnectionResetError):
             while peer.recv(4096):
                 pass
-    assert any(
-        event["event"] == "connection_refused" for event in small_cluster.read_events("combined-0")
+    # Another thread writes the log, so the event can follow the end of the connection.
+    wait_until(
+        lambda: any(
+            event["event"] == "connection_refused"
+            for event in small_cluster.read_events("combined-0")
+        ),
+        "the event connection_refused",
     )
     assert small_cluster.wait_until_healthy()["generation"] == generation
 
