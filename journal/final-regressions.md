@@ -7,7 +7,7 @@ so no figure here measures speed.
 
 | Bug | Found by | State |
 |---|---|---|
-| A new client committed in a restored history if a later one had reused its former coordinators' addresses. 0.3.0 refused that history, so a promise had become weaker. | The same script on both releases | [Fixed](fencing.md#reused-addresses) in 058a7c4b. A second model read the fix. |
+| A new client committed in a restored history if a later one had reused its former coordinators' addresses. 0.3.0 refused that history, so a promise had become weaker. | The same script on both releases | [Fixed](fencing.md#reused-addresses) in 058a7c4b. A second model read the fix, but a seed found that it could [refuse a client for good](bugs/bug-coordinator-change-looks-like-another-history.md), until f2d509fe. |
 | `status` and `configure` of a00dbdc9 rewrote a cluster file with the coordinators of a restored history. | The same script | Fixed in 0f7f0fee |
 | A value of 0.3.0 that has at least 20 bytes and begins with the 12-byte deadline marker loses its first 20 bytes in the upgrade. | The script of an [earlier marker](bugs/bug-upgrade-alters-marker-values.md), with the new one | **Not fixed.** The marker was drawn at random after that release. The [design](../docs/design/encoding.md) states the limit. |
 
@@ -68,6 +68,8 @@ Each now fails the test below, which passes without it (228e6aa8, 3f273147).
 | `diverged_log_is_deleted` | No seed failed in 2,000 CPU-seconds, about 1,000 seeds, when the run was stopped. Returning log nodes are probably fenced now. **So seeds rarely or never check this rule.** | `ForcedRecoveryQuarantinesTheRestoredLogs` |
 | `first-read-validates-begin-key` | The mutation had become a dangling view. | The same test, with a corrected mutation |
 
+At 9de1b58c, the 172 mutations that were new or changed, or that name a test and whose source file had changed, ran again. All were caught.
+
 ## Tests that shrank or vanished since cebbc8d4
 
 This adds to the [earlier review](review-of-0.4.0.md#replaced-tests).
@@ -82,3 +84,6 @@ This adds to the [earlier review](review-of-0.4.0.md#replaced-tests).
 | The placement counts | As strict: 1,000 idle nodes must get one of each role, and each role of the configured fleet its own node. |
 | The renamed `LossForecast*`, `RecoveryVersion.EndsAtTheLowest*`, `ResumedLogMachine.WithoutAWitness*`, `test_refusal_is_final*` | They follow intended changes, and keep at least the same commits. |
 | The edits of a00dbdc9 and 2854213c | As strict |
+| `test_malformed_frame_closes_only_its_connection` (487217bd) | It waits for the same log event, whose time was never promised. The checks of the connection and of the generation are unchanged. |
+| The tests of 0996ec63 and f8031ee3 | They only add cases, and pin the samples of new fields. The samples of released versions are unchanged. |
+| The seeds' checks in 8aaae948 and 92765b1b | The first runs the same check later, and adds a deadline. The second exempts only a team whose removal has committed, as after an ordinary removal. |
