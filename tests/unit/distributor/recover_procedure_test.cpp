@@ -1,5 +1,7 @@
 // Runs the steps of `cirruskv recover` as a whole.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/disaster_recovery/plan_text.h"
 #include "cluster/disaster_recovery/recovery_planner.h"
 #include "unit/distributor/forced_recovery_fixture.h"
@@ -94,6 +96,32 @@ TEST_F(RecoverProcedure, ListsATeamThatWaitsForLogsAgainAndAdvisesToGiveThoseUp)
   EXPECT_NE(
       format_acceptance_advice({.losses = outcome.losses}, false).find("recover --without-logs"),
       std::string::npos);
+}
+
+using RecoverProcedureKnownIssue = RecoverProcedure;
+
+// They should rebuild their copies from the third member, which has passed the lost logs.
+TEST_F(RecoverProcedureKnownIssue, TwoLaggingMembersWaitForLostEarlierLogs) {
+  start_cluster(3);
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  const ProcessList members = list_members();
+  for (Process* member : {members[0], members[1]}) member->lose_power();
+  take_snapshots({logs.front()});
+  for (Process* log : logs) {
+    run_for(2s);
+    log->lose_power();
+  }
+  run_for(2s);
+  replace_disks(logs);
+  for (Process* member : {members[0], members[1]}) member->restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster->wait_until_fully_replicated(180s).is_ok()),
+                          "wait_until_fully_replicated");
+
+  const RecoverOutcome outcome =
+      run_command({.is_data_loss_accepted = true, .may_omit_log_groups = true});
+  ASSERT_EQ(describe(outcome.status), "ok");
+  EXPECT_EQ(read_values(), make_values("old"));
+  expect_full_service();
 }
 
 TEST_F(RecoverProcedure, ReplacesNoCoordinatorWithoutAnAcceptanceOrAMajority) {
