@@ -81,7 +81,7 @@ Seed 770298 of the wider `restore` scenario lost rows through a copy that a chec
 That plan replaced another team, so the node quarantined the copy instead of waiting for a confirmation. Every quarantined intact copy now has a description (`TrimmedSourceOfAMove.*`).
 
 One damaged block made a whole former copy unusable. The node now extracts its readable rows into a new former copy (`DamagedLastCopy.SuppliesItsReadableRows`). Scanning before the first plan would
-read every quarantined copy in full, so the damage is still found at its use, and needs a second `recover`. `DamagedLastFormerCopy.SeedsNoTeam` required an empty listing, and now one without the damaged row.
+read every quarantined copy in full, so the damage is still found at its use, and needs a second `recover`. `DamagedLastFormerCopy.SeedsNoTeam` required an empty listing, and now one without the damaged row. A second model read each of these test changes, and found them as strict.
 
 ### Dropped rows without metadata
 
