@@ -93,6 +93,20 @@ Each cell has the three members of the team, in µs for each read, on a loaded m
 On a loaded machine, 3b649277 alternated a closed loop with 100,000/s from 30,000 concurrent transactions, for 8 s each. The closed loop served 35,520, 25,147 and 27,530/s, and the overload 33,834, 38,142 and 22,914/s.
 That is 95, 152 and 83%, and 101 to 120% for each core. **The noise leaves the goal of 90% unproven.**
 
+## One large node
+
+`benchmarks/large_node.py --memory 256MiB`, with values of 1,000 bytes, one run each. The load inserts chunks of 200 kB in random order, so it rewrites the base like overwrites do.
+
+| Values | Machine | Result |
+|---|---|---|
+| 12 GB | Loaded, without a memory cgroup | The load took 168 s, and left 15.1 GB in 1,491 tables. A restart took 2.0 s. The peak resident size was 224 MiB. |
+| | | Gets: 29,700/s, each with 39 µs and 0.95 device reads of 12 kB. Scans of 16 rows: 10,800/s, with 104 µs and 2.1 reads of 18 kB. Other programs' reads count too. |
+| 40 GB | Idle | **My timeout of 600 s ended the load** at 42 GB in 4,237 tables. A restart took 1.6 s. The files grew by 130 MB/s at first, and by 50 to 70 in the second half. |
+| 54 GB | Idle | The same timeout, at 620 s |
+
+The reads after the second load stopped at their check, because keys were missing. An unfinished load explains that, but no audit compared the missing keys with the unsent chunks.
+**So reads at 40 GB are still unmeasured.** Allow 20 minutes for that load.
+
 ## What stands in the way
 
 | Goal | State | Obstacle, and the measurement |
@@ -102,4 +116,5 @@ That is 95, 152 and 83%, and 101 to 120% for each core. **The noise leaves the g
 | Read-only p99 below FoundationDB's | Not compared again; 120-137 ms, against its 95-103 on another machine | A closed loop's mean is 40 ms, and arrival order alone gave 91-158 ms. |
 | 30,000/s with both p99 at most 20 ms | Missed: 14 and 23, 126 and 152, 307 and 332 ms | Smaller batches make it take 3.7 to 3.8 of the 4 cores. |
 | Cache hits of 60% | Missed: 31 to 38% | [An unlimited cache](value-cache.md#the-goal-is-out-of-reach-at-this-size) would barely reach it. |
+| At 200 times the memory: 1.2 and 2.5 reads | Met at 45 times; simulated beyond that | The loads above |
 | Values of 100 kB | Unchanged | Half of `write_large_values` is the page cache: writes 26%, writeback 15%, deletion 9%. Direct writes are not built. |

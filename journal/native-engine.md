@@ -140,7 +140,7 @@ recorded spans of deleted rows. Reverse scans now do too, and the same run measu
 
 ## Open
 
-- No real node has run at 200 times its memory, or with 40 GB. The middle run is covered by tests and seeds, but was never timed.
+- No real node has run at 200 times its memory, and [reads were measured](disk-mix-profile.md#one-large-node) only up to 12 GB. The middle run is covered by tests and seeds, but was never timed.
 - Tables are written through the page cache, so that a database which fits it stays there. Direct writes should cut the CPU of large values and of compaction.
 - Each commit writes the whole manifest. If the data exceeds 4,096 full batches, or batches are tiny, a log with checkpoints would be cheaper.
 - Moves and restores still copy rows, not tables. Slices would let a receiver adopt a source's tables unchanged.
