@@ -206,7 +206,9 @@ Result<LogGroup> Placement::place_log_group(Random& random) {
 void Placement::raise_penalties(const std::map<Address, uint32_t>& penalties) {
   for (auto& [id, candidate] : candidates_) {
     const auto entry = penalties.find(candidate.record->report.node.address);
-    if (entry != penalties.end()) candidate.penalty = std::max(candidate.penalty, entry->second);
+    if (entry == penalties.end()) continue;
+    candidate.penalty = std::max(candidate.penalty, entry->second);
+    candidate.has_just_failed |= entry->second >= kDeadNodePenalty;
   }
 }
 

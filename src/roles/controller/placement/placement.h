@@ -30,6 +30,8 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
 // The highest skew of a group; see placement_policy.h.
 size_t compute_log_skew(const std::vector<LogGroup>& log_groups);
 
+inline constexpr uint32_t kDeadNodePenalty = 1'000'000;
+
 // Sums over a set of roles. Lower is better.
 struct PlacementCost {
   // Of nodes that are drained, stopping or behind a slow link, or whose disk is too slow or too
@@ -58,7 +60,8 @@ class Placement {
   Result<GenerationRoles> place_generation(Random& random);
   Result<RoleInstance> place_stateless_role(RoleKind kind, Random& random);
 
-  // Gives the node at each address at least that penalty.
+  // Gives the node at each address at least that penalty. With kDeadNodePenalty, it also ranks as a
+  // node that has just failed, and so relieves no node of a third log.
   void raise_penalties(const std::map<Address, uint32_t>& penalties);
 
   // Avoids only those slow nodes that are among `nodes`. Requires: no role has been added.

@@ -9,7 +9,6 @@ namespace cirrus::controller {
 namespace {
 
 // Above that of any history of faults.
-constexpr uint32_t kDeadNodePenalty = 1'000'000;
 
 std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
   std::vector<RoleInstance> instances = view.read_version_proxies;
