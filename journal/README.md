@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Defaults, typed input and test timing](defaults-and-input.md)
 - [Audit against the dependencies](dependency-audit.md)
 - [Checking client histories of real processes](independent-histories.md)
+- [The independent check of 0.4.0](final-check.md)
 - [The manual](manual.md)
 - [The simulator runs `recover` against an oracle](loss-oracle.md)
 - [Promises that were weaker than the brief, or disagreed](promise-corrections.md)
