@@ -30,6 +30,7 @@ std::vector<PlacedRole> list_roles(const std::vector<LogGroup>& log_groups,
 // The highest skew of a group; see placement_policy.h.
 size_t compute_log_skew(const std::vector<LogGroup>& log_groups);
 
+// Exceeds the penalty of any history of faults.
 inline constexpr uint32_t kDeadNodePenalty = 1'000'000;
 
 // Sums over a set of roles. Lower is better.

@@ -8,8 +8,6 @@
 namespace cirrus::controller {
 namespace {
 
-// Above that of any history of faults.
-
 std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
   std::vector<RoleInstance> instances = view.read_version_proxies;
   if (view.distributor) instances.push_back(*view.distributor);
