@@ -1,7 +1,7 @@
 # Earlier bugs, seeded bugs and compatibility of 0.4.0
 
-The tester was a model that had written none of the tested code; it wrote the two fixes below. Everything ran on one shared machine with 32 cores and a load average of 50 to 190,
-so no figure here measures speed.
+The tester was a model that had written none of the tested code; it wrote the two fixes below. Everything ran on one shared machine with 32 cores and a load average of 40 to 190,
+so the rates below are only indicative.
 
 ## Bugs found
 
@@ -30,10 +30,14 @@ With 0.3.0, half of the writers kept running through all steps on its `libfdb_c.
 | 690f78b | f7df38b6 | 13,522 | 893 MiB | 21,905 |
 | cebbc8d4 | f7df38b6 | 12,618 | 747 MiB | 20,046 |
 | cebbc8d4, with TLS | f7df38b6 | 12,514 | 777 MiB | 20,411 |
+| 690f78b | 7361bd42 | 14,412 | 1,054 MiB | 22,191 |
+| cebbc8d4 | 7361bd42 | 14,681 | 827 MiB | 23,082 |
+| cebbc8d4, with TLS | 7361bd42 | 14,093 | 830 MiB | 19,243 |
 
 ## The reproducers of earlier bugs
 
-Of 190 scripts, 161 passed unchanged at f7df38b6, 22 passed after the steps below, 4 fail as with 0.3.0, and 3 gave no verdict.
+Of 190 scripts, 161 passed unchanged at f7df38b6, 21 passed after the steps below, 5 fail, and 3 gave no verdict. At 7361bd42, the last change of the product, all but those three ran
+again with these steps: **182 pass, and the same 5 fail.** The script of the two fixed bugs above passes too.
 
 | Scripts | Cause | Result |
 |---|---|---|
@@ -43,7 +47,7 @@ Of 190 scripts, 161 passed unchanged at f7df38b6, 22 passed after the steps belo
 | `returning_node_stops_writes` | Its set-up waits for a disk use below 700 MiB. | It passes without that wait, on a disk of the same size that was 57% full. |
 | `late_node_after_restore`, `late_node_blocks_recovery` | They rely on an inferred restore. | They pass with `mark-restored`, and without a loss id. |
 | `wrong_clock_denies_outcome` | `faketime` was missing. | It passes. |
-| `light_neighbor_throttles_writer` | It compares two rates, and **failed** with 72% at a load of 167. | A second run had 108% at a load of 84. |
+| `light_neighbor_throttles_writer` | A writer must keep 80% of its rate beside a light tenant. Not diagnosed; no run had an idle machine. | **It fails** in 9 of 10 runs at 7361bd42, with 56-81% (median 73%) at loads of 43-103. Five runs at f7df38b6 had 43, 71, 72, 74 and 108%, and one of 0.3.0 had 10%. |
 | `old_coordinators`, `documented_errors_are_missing`, `failed_read_does_not_fail_transaction`, `watch_misses_reverted_change` | The first stays unavailable, and the others expect a stricter client. | **They fail,** without a loss. |
 | `resolvers_livelock_*` (two), `log_loss_reconnects_tls_clients` | They need an idle machine. The last does not finish its set-up with 0.3.0 either. | **Not tested** |
 
@@ -68,7 +72,8 @@ Each now fails the test below, which passes without it (228e6aa8, 3f273147).
 | `diverged_log_is_deleted` | No seed failed in 2,000 CPU-seconds, about 1,000 seeds, when the run was stopped. Returning log nodes are probably fenced now. **So seeds rarely or never check this rule.** | `ForcedRecoveryQuarantinesTheRestoredLogs` |
 | `first-read-validates-begin-key` | The mutation had become a dangling view. | The same test, with a corrected mutation |
 
-At 9de1b58c, the 172 mutations that were new or changed, or that name a test and whose source file had changed, ran again. All were caught.
+At 9de1b58c, the 172 mutations that were new or changed, or that name a test and whose source file had changed, ran again. So did the 82 such mutations between
+that commit and 7361bd42. All were caught. The whole set of 492 has not run on the last commit.
 
 ## Tests that shrank or vanished since cebbc8d4
 
