@@ -92,3 +92,6 @@ This adds to the [earlier review](review-of-0.4.0.md#replaced-tests).
 | `test_malformed_frame_closes_only_its_connection` (487217bd) | It waits for the same log event, whose time was never promised. The checks of the connection and of the generation are unchanged. |
 | The tests of 0996ec63 and f8031ee3 | They only add cases, and pin the samples of new fields. The samples of released versions are unchanged. |
 | The seeds' checks in 8aaae948 and 92765b1b | The first runs the same check later, and adds a deadline. The second exempts only a team whose removal has committed, as after an ordinary removal. |
+| `FairSemaphore.*` (3e83dbbc) | As strict: two exact orders follow the new policy, and three new tests bound the waits and a flood's share. |
+| The scenarios of 47a7248d | Wider, and the oracle also counts former copies. **More lenient in one point:** the simulated operator now gives up the logs for which a copy waits, so a wrong wait fails a seed only if the oracle finds an avoidable loss. |
+| `DamagedLastFormerCopy.SeedsNoTeam` (1c5aafb8), `OneCoordinatorOfALaterIncarnation*` (1b090f00) | The first still forbids a seed from the damaged copy, and lists only its readable rows. The second was expected to fail, and must now pass in every round. |
