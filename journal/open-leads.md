@@ -21,7 +21,6 @@ otherwise. Paths are below `src/`.
 | 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
 | 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants its base credit before it knows the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
 | 640000938 at 7361bd42 | A joiner is still copying 120 s after a permanent failure. | The team had three ready members after 75 s; this fourth one restores the spread over the availability zones. It first waited twice for the member with the hung disk, lost two checkpoints to their expiry, and was still receiving chunks at the deadline. The copies ran at about 114 KB/s, near the lowest minimum rate that seeds draw. Probably the rate never rose because a chunk then spans many of the pacer's 50 ms samples; the default minimum sends three chunks in each. |
-| 650001934 with the fix of the third log | Three machines commit nothing after the faults have ended. | A node with a new disk holds a log of an unpublished generation, whose manifest is damaged, and restarts before its first view. That log has the start version 0, which equals the node's timeline. So the node reports a committed version without a lineage, and each controller refuses it as part of an abandoned history. `LogServer::get_committed_version()` should return 0 for timeline 0; that fix is untested. |
 
 ## Fixes that no independent model has tried to break
 

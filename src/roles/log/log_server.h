@@ -33,8 +33,9 @@ class LogServer final : public Role {
   // Only the log of a published generation receives appends.
   bool has_appended_records() const { return store_->get_last_version() > start_version_; }
 
+  // A log whose manifest is damaged has the start version 0, which names no timeline.
   Version get_committed_version(Version timeline) const {
-    return timeline == start_version_ ? store_->get_seen_committed_version() : 0;
+    return timeline != 0 && timeline == start_version_ ? store_->get_seen_committed_version() : 0;
   }
 
   RoleHealth get_health() const override;

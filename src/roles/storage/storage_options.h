@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/time.h"
 #include "protocol/identifiers.h"
@@ -63,6 +65,13 @@ struct StorageOptions {
 
   // The duration of one pass of the scrubber over all files of the engine.
   Duration scrub_interval = 24h;
+
+  // A source paces a page before it replies. At the minimum rate, the pages that it sends at once
+  // must take well under the destination's timeout, or no page would ever arrive.
+  size_t get_paced_page_bytes() const {
+    constexpr size_t kMinPagesPerSecond = 16;
+    return std::min(fetch_page_bytes, min_transfer_bytes_per_second / kMinPagesPerSecond + 1);
+  }
 };
 
 }  // namespace cirrus

@@ -249,6 +249,15 @@ TEST_F(LogDamage, LogWithoutManifestServesItsFramesUntilItRetires) {
   EXPECT_TRUE(nodes_[0].list_files("segment").empty());
 }
 
+// A node without a view asks for timeline 0, and a controller refuses a version without a lineage.
+TEST_F(LogDamage, LogWithoutManifestReportsNoCommittedVersionForTimelineZero) {
+  publish_generation(recruit_generation({{0}}));
+  commit_records(20);
+  get_image().remove(nodes_[0].list_files("manifest").at(0));
+  EXPECT_TRUE(is_damaged_after_restart());
+  EXPECT_EQ(nodes_[0].host->get_committed_version(0), 0);
+}
+
 TEST_F(LogDamage, InterruptedRemovalLeavesTheWholeLogOrNoFile) {
   start_first_generation();
   commit_records(50);

@@ -250,6 +250,17 @@ TEST_F(RelayedMove, FallsBackToTheOwnerIfTheRelayReceivesNothing) {
 
 using PacedMove = StorageFixture;
 
+TEST_F(PacedMove, FinishesIfAFullPageWouldOutlastItsTimeout) {
+  options_.min_transfer_bytes_per_second = options_.max_transfer_bytes_per_second = 100'000;
+  ASSERT_GT(options_.fetch_page_bytes, 2 * options_.max_transfer_bytes_per_second);
+  start_cluster();
+  for (int index = 0; index < 300; ++index) set(std::to_string(index), Bytes(1000, 'v'));
+  const KeyRange range = get_tenant_range(tenant_);
+  log_.append_delta({AssignShard{range, {kTeam, kOtherTeam}}});
+  world_.run_for(15s);
+  EXPECT_EQ(get(find_relay_index(range), "z"), "absent");
+}
+
 TEST_F(PacedMove, SpeedsUpUntilTheNetworkQueues) {
   options_.fetch_page_bytes = 1000;
   options_.min_transfer_bytes_per_second = 50'000;

@@ -234,7 +234,7 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
     // Each page also covers what the range may have grown by, outside both limits. Otherwise the
     // fetch would never overtake appends that are faster than its rate.
     const size_t growth_bytes = applier_.take_deferred_byte_count();
-    request.byte_limit = state_.options.fetch_page_bytes + growth_bytes;
+    request.byte_limit = state_.options.get_paced_page_bytes() + growth_bytes;
     request.arrival_timeout = batch.is_relayed && batch.pages.empty() ? kArrivalTimeout : 0s;
     Result<FetchPageReply> page = co_await fetch_page(source, request);
     CIRRUS_CO_RETURN_IF_ERROR(page);

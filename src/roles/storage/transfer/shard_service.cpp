@@ -199,7 +199,7 @@ Task<Result<FetchPageReply>> ShardService::handle_fetch_page(FetchPageRequest re
   CIRRUS_CO_RETURN_IF_ERROR(status);
   if (!scan.is_stopped) reply.end_key = range.end;
   co_await state_.transfers.wait_for_bytes(
-      std::min(reply.rows.get_byte_size(), state_.options.fetch_page_bytes));
+      std::min(reply.rows.get_byte_size(), state_.options.get_paced_page_bytes()));
   co_return reply;
 }
 
