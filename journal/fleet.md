@@ -251,3 +251,13 @@ On a small cluster that proxy's window of 4 MB was full: commits waited 139 ms i
 
 **Neither change gains anything measurable alone**, because the other limit remains. Together they gave 1.3 to 1.5 times the rate, which is still only 43 to 52 MB/s. More bytes in flight were not tried:
 with one proxy they would only be refused. In the first row the backup lost its window, because its one worker did not keep up with the restore's writes.
+
+## The second run
+
+[Its tables](where-the-time-goes.md#second-run-commit-7361bd42) have the six goals. It took 423 core-hours, and the two restore clusters 13.
+
+- The bound on read queues held: no team collapsed under any fault, or at four times the offered rate of the first collapse.
+- **More workers did not make the backup keep up.** With six of them the lag was as large as with one. The slowest decides, so a task needs to read its streams concurrently, and to move to a faster worker. Neither is built.
+- With the defaults, the load grew to five commit proxies within 35 s. It was then configured, so its automatic limit is unknown.
+- The 52 client machines that the load does not need joined only after it, and all were given up before the restore.
+- A mistake of the method: `start-nodes.sh` ran while killed servers still held their locks, and so left them out. The restart therefore took 28 s.

@@ -5,7 +5,7 @@ and [fleet.md](fleet.md#version-040-with-500-gb-the-questions) what each run led
 
 | Machines | Cores each | Processes |
 |---|---|---|
-| 60 storage | 3 | 300 nodes with `--memory 384MiB`, and 0.5 GB of page cache on each machine. They hold 522 GB, which is 3.5 times that memory. |
+| 60 storage | 3 | 300 nodes with 522 GB, and 0.5 GB of page cache on each machine. `--memory` was 384 MiB in the first run and 448 MiB in the second, so the data is 3.5 and 3 times the memory. |
 | 17 log | 2 | One each, on a disk of 8 GiB |
 | 32 stateless | 3 | One each |
 | 64 client | 4 | 1,984, through `libfdb_c.so`, with 64 transactions in flight in each. Twelve of the machines load the data. |
@@ -25,9 +25,9 @@ Times are seconds from the start of the phase.
 | Phase | Half | 90% | Last | Limit | How the limit is counted | Why the last were last |
 |---|---|---|---|---|---|---|
 | Start of 349 nodes | 1.2 | 1.7 | 5.5 | | | Not examined. `create` then took 1.3 s. |
-| Load of 174 GB, by client machine | 538 | 544 | 544 | 270 | A log machine wrote 58 MB/s with 41% of its CPU, and 91% is not stolen. That allows 645 MB/s in five groups. | No tail: all wait for the same proxies. |
+| Load of 174 GB, by client machine | 538 | 544 | 544 | 270 | Up to 26 commit proxies were configured for the load. A log machine wrote 58 MB/s with 41% of its CPU, and 91% is not stolen. That allows 645 MB/s in five groups. | No tail: all wait for the same proxies. |
 | Settle | 0 | 0 | 0 | 0 | | No shard was moving when the load ended. |
-| First snapshot pass, by bytes | 143 | 253 | 349 | 166 | The S3 machines took 424 MB/s with 43% of their CPU. | More work: a task's share is fixed in shards, and no task takes over another's. |
+| First snapshot pass, by bytes | 143 | 253 | 349 | 166 | The pass had the task counts of commit 1ea5c148. The S3 machines took 424 MB/s with 43% of their CPU. | More work: a task's share is fixed in shards, and no task takes over another's. |
 | Clients' cache warm-up | 23.5 | 27.0 | 32.5 | 6 | 7.9 million reads at the limit for the rate below | Slower machines, with up to 47% steal |
 | Run at 250,000/s | | | Collapsed after 140 s | | | One team with a slow disk; see below |
 | Rebuild of a destroyed machine, by node | 59 | 74 | 74 | 44 | The wait of 30 s, and 2 GB at 150 MB/s | Sources that clients overloaded. `fully replicated` followed after 84 to 96 s. |
@@ -45,7 +45,7 @@ The fleet is **4.5 times below that limit**. A transaction takes 5.2 packets at 
 
 ### Single requests at 250,000/s
 
-The automatic counts were 10 commit proxies, 19 read version proxies, 2 resolvers and 5 log groups. The clients' rows are from 16 extra processes with a small dataset,
+The counts were automatic: 10 commit proxies, 19 read version proxies, 2 resolvers and 5 log groups. The clients' rows are from 16 extra processes with a small dataset,
 over 50 s with three recoveries. The servers' rows are from 9 s without one.
 
 | Stage (ms) | p50 | p99 | Limit |
@@ -95,3 +95,103 @@ plus the tunnel and the kernel. The last columns are the time with a disk reques
 | A third of the first reads are repeated. | 435,000 reads/s reached storage for 250,000 transactions/s. |
 | Roles pile up after a fault. | After an availability zone had returned, one of its machines ran all five of its logs, and answered last in 94% of the confirmations. |
 | One node ran the whole backup. | Proxies occupied all stateless machines. The backup lagged by 10 s, and its window ended in the next recoveries. |
+
+## Second run: commit 7361bd42
+
+Commit e9a586fd loaded the data and wrote the first snapshot pass. All servers then restarted as 7361bd42. The run differs from the user's in four ways:
+
+- The load had 26 configured commit proxies. The automatic count then stayed at 16, where the first run had 10, until the loss of the availability zone made it 11.
+- The storage nodes had a sixth more memory than in the first run, and the machines were others. So the two runs do not time the changes between the commits.
+- The backup had lost its window before the faults, and ran a snapshot pass during them.
+- The restore ran without other load, after the backup had been stopped.
+
+No answer was wrong in 238 million measured transactions. The audit of the 20 million writes of the fault run passed, and all 22,486 recorded commits were present afterwards. No process crashed.
+
+### Goals
+
+**No goal is fully met.**
+
+| Run | Goal | Result |
+|---|---|---|
+| 250,000/s for 5 minutes beside `hot-range` | p99 of 50 ms read-only and 100 ms writing; no recovery | The rate held. p99 was **770 and 1,245 ms**, and 406 and 737 ms on the median client machine. **Two recoveries**: the resolver seemed silent, and then the role counts changed. `hot-range` had 196 commits/s. |
+| Five losses of a log machine | Commits resume within 1 s, and 90% of the rate 1 s later | The gaps were **1.29 and 1.05 s** after power losses, **1.05 s** after a pause, and 0.91 and 0.93 s after partitions; for half of the clients 1.21 to 1.40 s. 90% followed within 0.5 s. Four more recoveries then moved roles to less busy nodes. |
+| A storage machine is destroyed and replaced | No outage; p99 at most doubles | No outage, apart from three of those recoveries, of up to 0.5 s each. The p99 of a second on the median client machine was about 270 and 420 ms, as before the faults, but **tripled** around one recovery. The last team had three copies after 102 to 110 s. Another machine's disk was suspect by then, so the status did not say `fully replicated`. |
+| An availability zone is cut off for a minute | Commits resume within 2 s; nothing is lost | The gap was 0.92 s, and nothing was lost. The rate was about half to three quarters for 17 s, and its backlog stayed. **After the zone returned, commits stopped for 7.1 s.** |
+| The busiest tenant is restored to a moment during those faults | It equals the record | **No such moment was restorable.** A restore to a moment at 250,000/s before them, after the two recoveries, equalled the record: the first 767 recorded commits, no later one, and 30 sampled ranges of 500 rows. The other rows were not compared. |
+| 1,000,000/s for 3 minutes | p99 under 250 ms | **391,000/s** completed while all client machines ran, so the backlog grew to two minutes. The rate did not collapse, and the transactions in flight ended within 13 s. |
+
+A gap lasts from the last commit of any client to the next. Counted from the start of the fault's command, commits resumed after 1.3 to 1.6 s, and after 1.9 to 3.2 s for partitions,
+which took up to 2.5 s to install.
+
+### Phases
+
+The limits are counted as in the first run.
+
+| Phase (s) | Half | 90% | Last | Limit | Why the last were last |
+|---|---|---|---|---|---|
+| Start of the nodes | 1.1 | 1.4 | 2.3 | | `create` then took 2.0 s. |
+| Load of 175 GB, by client machine | 487 | 494 | 495 | 275 | No tail. Every batch waited for the slowest log, which had up to 65% steal. |
+| Settle | 0 | 0 | 0 | 0 | No shard was moving when the load ended. |
+| First snapshot pass, by bytes | 154 | 313 | **599** | 166 | The last 3% took 190 s, 30 s of them for the restart. A task keeps its range and its worker, and one worker had 48% steal. |
+| Clients' cache warm-up | 27.0 | 29.7 | 33.3 | 6 | Not examined |
+| Run at 250,000/s: the end of the transactions in flight | 0.2 | 0.2 | 0.4 | | |
+| Rebuild of a destroyed machine, by node | 79 | 101 | 101 | 44 | The copies yield to clients, and ran at 33 to 72 MB/s. |
+| Audit of 20 million writes | 64 | 74 | 114 | 14 | A slower machine, with 58% steal |
+| Restore of the largest tenant, by bytes | 261 | 441 | 516 | 130 | One process writes 19.3 GB with 8 MB in flight, at 37 MB/s. The last 35 s were slower, probably for the mutations. |
+
+The highest rate is **3.6 times below** the limit of 1,400,000/s. At that rate a transaction took 4.8 packets at storage, and 150 µs in the storage process.
+
+### Single requests at 250,000/s
+
+The counts were 16 commit proxies, 13 read version proxies, one resolver and 5 log groups. The bold rows cover all clients for 5 minutes, and the servers' rows the last 3 minutes.
+The clients' rows are from 16 extra processes, over the 100 s that include both recoveries.
+
+| Stage (ms) | p50 | p99 | Limit |
+|---|---|---|---|
+| **Read-only transaction** | **38** | **770** | 6 |
+| **Writing transaction** | **141** | **1,245** | 14 |
+| Client: read version | 32 | 500 | 6 |
+| Proxy: queue | 1.3 | 7.8 | |
+| Proxy: confirmation | 12.1 | 63 | 3 |
+| Client: read | 9.3 | 291 | 3 |
+| Storage: a read that misses the memory | 2.2 | 69 | 0.3 |
+| Client: commit | 96 | 455 | 11 |
+| Proxy: queue | 5.3 | 132 | |
+| Proxy: version and verdicts | 8.5 | 64 | 3 |
+| Proxy: logging | 55 | 253 | 5 |
+| Log: wait for earlier versions | 10.6 | 117 | |
+| Log: sync | 1.7 | 16 | |
+
+With 5 commit proxies, 24 read version proxies, 3 log groups, no backup and no `hot-range`, 40 s gave 24 and 270 ms read-only, and 156 and 770 ms writing. So fewer commit proxies did not lower the writing p50 this time.
+
+### Machines
+
+| Phase | Role | Computing | Sending | I/O wait | Steal | Idle | Disk busy | Packets/s | Round trip (ms) | Idle time is a wait for |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Load | Client | 5 | 11 | 0 | 6 | 78 | 0 | 3,200 | 3.0 | Commits |
+| | Stateless | 5 | 15 | 0 | 9 | 71 | 0 | 4,200 | 3.5 | A proxy's window, at 190 to 280 ms for each batch |
+| | Log | 12 | 34 | 2 | 10 | 42 | 10 | 5,100 | 4.4 | Proxies |
+| | Storage | 10 | 18 | 4 | 10 | 58 | 24 | 1,600 | 3.7 | Logs |
+| Snapshot pass | Stateless | 4 | 11 | 0 | 10 | 75 | 0 | 2,000 | 3.3 | One page at a time, and S3 |
+| | Storage | 2 | 8 | 1 | 9 | 81 | 3 | 900 | 3.3 | Workers |
+| 250,000/s | Client | 18 | 38 | 0 | 14 | 29 | 0 | 23,100 | 5.2 | Arrivals |
+| | Stateless | 7 | 32 | 0 | 18 | 43 | 0 | 19,700 | 5.7 | The slowest proxy or log |
+| | Log | 6 | 29 | 3 | 16 | 47 | 10 | 4,600 | 3.7 | The batch of the slowest commit proxy |
+| | Storage | 15 | 43 | 2 | 13 | 27 | 31 | 17,200 | 4.2 | Requests |
+| Rebuild | Storage | 16 | 45 | 1 | 12 | 26 | 28 | 17,800 | 4.6 | Requests |
+| 391,000/s | Client | 22 | 46 | 0 | 12 | 20 | 0 | 36,700 | 7.5 | Replies |
+| | Stateless | 9 | 35 | 0 | 16 | 40 | 0 | 20,300 | 5.6 | Open batches, which took 220 ms |
+| | Log | 6 | 24 | 1 | 17 | 52 | 5 | 3,700 | 3.3 | Earlier versions, for 87 ms on average |
+| | Storage | 20 | 51 | 1 | 16 | 12 | 35 | 31,100 | 8.8 | Little: these machines are full |
+| Restore | The command's machine | 6 | 22 | 0 | 16 | 56 | 0 | 3,300 | | Its commits |
+| | Storage | 5 | 9 | 0 | 11 | 75 | 4 | 1,000 | 3.8 | The command |
+
+### What stands in the way
+
+| Obstacle | Evidence |
+|---|---|
+| Packets at storage and clients limit the rate. | At the highest rate, sending takes 2.5 times the CPU of computing there, and 12% is idle. Each of 1,984 processes talks to 285 nodes, so hardly any two requests share a packet. |
+| Every commit waits for the slowest of about 30 machines. | A sync takes 1.7 ms, and logging 55 ms. The mean machine of the commit path has 17% steal and the worst 44 to 56%, with round trips of up to 41 ms. |
+| The slowest clients set the p99. | The best client machine had a read-only p99 of 270 ms, and the worst 11.7 s. That one had 58% steal when it was next examined. |
+| **The backup does not keep up at 250,000/s.** | Its lag was 8 to 20 s from the start, and over 50 s after the two recoveries. The window ended after 146 s of that load, and each new pass was ended by another gap. A manifest waits for the slowest of six workers, each of which reads 16 streams in sequence; one had 43% steal. On a disk of 8 GiB, the logs hold nothing for a backup beyond about 540 MB, which they had reached. |
+| **The return of an availability zone stopped commits for 7.1 s.** | Three seconds after the partition ended, a node of another zone was found cut off from other roles. Recruitments then failed for the same reason, and five controllers resigned, from generation 30 to 42. The cause is unknown. A guess is that the reconnections of all clients delayed the pings. The first run, at half the load, had no such outage. |
