@@ -26,7 +26,7 @@ within 20 ms at p99 on one machine, and resumption after any failure without a g
   jump above the position. Another model reviewed that change.
 - The first comparison of `tenant-mix` ran the feed loads before it on the candidate's cluster only. Its peak was equal (345,000 to 374,000 against 362,000 to 400,000/s), but its rate for each server core
   was 10 to 15% lower. That compared clusters of different ages, so it decides nothing about the cost for each core.
-- **The main job is no slower than before feeds and expiry.** On new clusters at 250,000/s, e39623ae served 40,910, 47,923 and 45,902 for each core, and 0.3.0 43,101, 43,695 and 40,139. The stateless nodes and storage's event loops
+- **At a fixed rate the main job is no slower than before feeds and expiry, but its [peak in memory](measurements/final-comparison.md#data-in-memory) is 5% lower,** for an unknown reason. On new clusters at 250,000/s, e39623ae served 40,910, 47,923 and 45,902 for each core, and 0.3.0 43,101, 43,695 and 40,139. The stateless nodes and storage's event loops
   took [the same time](first-reads.md#reads-that-leave-with-their-batch) within 3% at the median. Other changes lie between the two, so a small cost could be hidden. A comparison of each feature's commit with its parent failed,
   because the parent 8b30ceea produced no program. Alone, on another machine, 41113351 served 37,606 to 39,245 with RocksDB, and 81be83ae 41,860 to 44,672.
 

@@ -2,12 +2,13 @@
 
 Each goal for messages, with its stage times, the hardware's limit and what stands in the way. All machines are AMD EPYC virtual machines on shared hosts.
 `scripts/fleet/measure_stages.py` measures the stages of a running cluster. The fleet's figures are those of its [first run](where-the-time-goes.md), which preceded the
-fixes of [first reads](first-reads.md#a-third-of-the-fleets-first-reads-missed) and [role counts](role-counts.md#what-the-real-fleet-changed). That page has any later run.
+fixes of [first reads](first-reads.md#a-third-of-the-fleets-first-reads-missed) and [role counts](role-counts.md#what-the-real-fleet-changed). The [second run](where-the-time-goes.md#second-run-commit-7361bd42) followed them: 38 and 770 ms read-only, 141 and 1,245 ms writing, and 391,000/s at most.
+[The final comparison](measurements/final-comparison.md) has the last runs on one machine.
 
 | Goal | 0.3.0 | Now | Limit | State |
 |---|---|---|---|---|
-| [Local fleet](#the-local-fleet): 5 server cores | 15.6 | 7.7 | 3.8 | Missed |
-| The same: p99 of 10 and 20 ms | 49-72, 86-123 | 9-25, 14-38 | The host's contention | Writing: met on a quiet host only |
+| [Local fleet](#the-local-fleet): 5 server cores | 15.6 | 7.2-7.8 | 3.8 | Missed |
+| The same: p99 of 10 and 20 ms | 49-72, 86-123 | 11-65, 16-97 | The host's contention | Writing: met on a quiet host only |
 | [Light client](#a-light-client): 80 µs | 260 | 244 | 70 | Missed |
 | [Disk mix](#the-disk-mix): 30 µs for messages, proxies and logs | 65 | 18-35, and storage's share | About 16 | Missed |
 | [One slow proxy](#one-slow-proxy): p99 rises by a fifth | | 63% or more for 33 s, then 0 (simulated) | 0, with a batcher | Missed for 33 s |
@@ -15,7 +16,7 @@ fixes of [first reads](first-reads.md#a-third-of-the-fleets-first-reads-missed) 
 | The same: writing 25 and 100 ms | 102-108, 422-664 | 274, 1,786; at best 87, 299 | 14, without steal | Missed |
 | The same: 1,000,000/s | 695,000, in memory | 313,000, from disk | 1,400,000, with no time for the server | Missed |
 | [`fleet-large`](#the-simulated-large-fleet): sequencer 30% busy; 2,000,000/s | 64% | 66% (simulated) | About 5% for the bytes | Missed; 2,000,000/s not run |
-| [In memory](#data-in-memory): 70,000/s for each core | 40,000-44,000 | 60,000-64,000 | About 105,000 | Missed by a tenth |
+| [In memory](#data-in-memory): 70,000/s for each core | 33,000-37,000 over 60 s | 45,000-47,000 over 60 s, at a p99 of 90-211 ms; 60,000-64,000 over 12 s | About 105,000 | Missed |
 | [Hot keys](#hot-keys): 5 times FoundationDB | 3.3-4.4 | Not compared again | 7.6 hops for each hand-over | Not shown |
 | A neighbor leaves a writer 80%; [idle watches](idle-watches.md) | 11-13%; 22 MB/s | 103-111%; 0.01 MB/s | | Met |
 
@@ -52,7 +53,7 @@ and has not been profiled again, so the sum is probably near 55. The limit is an
 
 **In the way:** batch sizes. At a tenth of the in-memory rate, the same batches and syncs serve a tenth of the transactions.
 
-**The stateless node's 9 to 19% above 0.3.0 did not reproduce at an equal rate.**
+**The stateless node's 9 to 19% above 0.3.0 did not reproduce at an equal rate,** nor in the final disk mix. It did [at the peak in memory](measurements/final-comparison.md#data-in-memory), with 10%, and remains unexplained there.
 
 | Load | 0.3.0 (µs) | e39623ae |
 |---|---|---|
@@ -117,7 +118,7 @@ lengthen every interval of such a cluster from 3 to 8 ms even when the sequencer
 
 ## Data in memory
 
-[First reads that leave together](first-reads.md#reads-that-leave-with-their-batch) raised the median from 46,000 to 63,000 for each core, at a writing p99 of 11 to 13 ms. The baseline 6f39b84 had 42,000 to 72,000 in the same runs.
+[First reads that leave together](first-reads.md#reads-that-leave-with-their-batch) raised the median of runs of 12 s from 46,000 to 63,000 for each core, at a writing p99 of 11 to 13 ms. The baseline 6f39b84 had 42,000 to 72,000 in the same runs.
 Through `libfdb_c.so` it is 43,000 to 53,000, and two of those three runs had a stall of almost a second.
 
 | µs for each transaction | Measured | Wake-ups a second |
@@ -127,9 +128,9 @@ Through `libfdb_c.so` it is 43,000 to 53,000, and two of those three runs had a 
 | Logs: event loops; writes | 1.9-2.0; 0.8-0.9 | 5,000; 4,000 |
 | Compaction and engine writes, which come in bursts | 0.7-1.0 | 1,000 |
 
-The goal is 14.3 µs. The limit of 9.5 µs is an estimate: the best closed loop of any version took [10.2 µs](baseline.md#against-the-baseline-over-time), with hardly a wake-up.
+[Runs of 60 s](measurements/final-comparison.md#data-in-memory) on a slower machine took 10, 5.4, 3.4 and 2.8 µs for these rows, and missed the p99 too. The goal is 14.3 µs. The limit of 9.5 µs is an estimate: the best closed loop of any version took [10.2 µs](baseline.md#against-the-baseline-over-time), with hardly a wake-up.
 
-**In the way:** 28,000 wake-ups a second, and a flat profile in which no function has over 3.3%, apart from the scheduler. Longer intervals would trade some of the 7 ms below the p99 limit for CPU time at every rate; that was not tried.
+**In the way:** 28,000 wake-ups a second, and a flat profile in which no function has over 3.3%, apart from the scheduler. Longer intervals would trade latency for CPU time at every rate; that was not tried. The p99 of the long runs is unexplained; each had shard moves and compactions on the one disk.
 
 ## Hot keys
 
