@@ -1,86 +1,66 @@
 # Goals
 
-The state after the third of four landings. All testers were models. [The manual](../docs/performance.md) has the current figures.
+The state after the last of four landings, misses first. All testers were models. [The manual](../docs/performance.md) has the current figures, and
+[where the time goes](where-the-time-goes.md) the two runs of the fleet. The last commit that changes the product is e50e58b4. The fleet, the final check and the comparisons ran on 7361bd42,
+which lacks [two](bugs/bug-two-seeds-of-0.4.0.md) [small](bugs/bug-returning-node-takes-a-third-log.md) sets of fixes.
 
-## Losses and wrong answers
+## Missed
 
-Speed work resumed once `recover` continued moved rows and kept the rows of damaged native copies. The reviews found the other losses below while it ran.
-
-| Goal | State |
+| Goal | Result |
 |---|---|
-| A resumed log loses no commit | [Built](resumed-logs.md). The witness confirmation was reviewed by reading only. |
-| Only an operator starts a history | [Built](incarnations.md). After an unmarked restore, one returning coordinator can stop the cluster, without a loss. |
-| `recover` applies the plan that it showed | Built, with an [oracle](loss-oracle.md) in ordinary seeds. It now [continues moved rows](moved-rows.md), and keeps the readable rows of a damaged native copy. A [review](review-of-data-services.md) found and fixed one more avoidable loss. **Two avoidable losses remain,** known from reading and [listed](../docs/known-issues.md): a quarantined copy reads no logs, and a removed team may not be found. **Two of 20,000 seeds also lose rows in `recover`,** and are not fixed. All of these come before further speed work. |
-| The conversion deletes no copy | Two reviews found that it could delete a native copy that lay beside RocksDB files. Both cases are [fixed](engine-conversion.md). |
-| Security bugs and hangs | Fixed, except that a superseded generation which reaches no other node misses revocations. Seed 940005835 is pinned by a known-issue test. The client's SIGSEGV has only a probable cause. |
-| No code for running beside 0.2.0 | Done. The client of 0.3.0 ran through the upgrade, and later with paused streams. |
+| Disk mix: 4 times FoundationDB for each core | [2.1-2.2 times](measurements/disk-mix.md#the-last-comparison), but that build of FoundationDB was a third slower than the earlier one, which gave 1.4-1.8. It is 1.5 times 0.3.0. Storage is at [three times its limit](disk-mix-profile.md). |
+| The same: a read-only p99 below FoundationDB's | Not established: 112-147 ms against 152-205 in the last comparison, but FoundationDB had 95-103 in the earlier one |
+| The same: 30,000/s at a p99 of 20 ms | At best 14 ms read-only and 23 ms writing |
+| Fleet at 250,000/s: p99 of 50 and 100 ms, and no recovery | The rate held for 5 minutes with 522 GB, at **770 and 1,245 ms**, with two recoveries. |
+| Fleet: 1,000,000/s | **391,000/s**. The packets alone limit these machines to 1,400,000/s. |
+| Fleet: commits resume within 1 s of a log's loss | 0.91-1.29 s |
+| Fleet: a storage machine is replaced, and p99 at most doubles | Three copies after 110 s, without an outage. The p99 tripled around one recovery. |
+| Fleet: an availability zone is cut off | 0.92 s, and nothing lost. **Its return stopped commits for 7.1 s,** for an unknown reason. |
+| Fleet: a restore to a moment during the faults | **Impossible: the backup does not keep up at 250,000/s,** and lost its window. An earlier moment equaled the record. |
+| 20,000 fresh seeds pass | 7,776 passed on e50e58b4, in the time that was left. About 7,000 on b438281d had one hang, which is fixed. **Seed 640000938 still fails:** a fourth member copies too slowly. |
+| Local fleet: 5 cores; p99 of 10 and 20 ms | [7.2-7.8 cores](measurements/final-comparison.md), against 15.9-16.5 for 0.3.0; 11-65 and 16-97 ms |
+| In memory: 70,000/s for each core | 45,300-46,500 at a writing p99 of 90-211 ms. 0.3.0 has 33,400-37,000, and the baseline 45,600-56,000. |
+| The main job is no slower for the new features | It is 1.5 times as fast from disk, and 1.3 times at 250,000/s. **Its peak in memory is 5% below that of 0.3.0,** and 13% for each core, for an unknown reason. |
+| Light client: 80 µs | [244 µs](light-client.md) |
+| One slow proxy; `fleet-large`; hot keys | The others' p99 rises by 63% for 33 s; the sequencer is 66% busy (both simulated); not compared again. [Each has its limit](limits-of-messages.md). |
+| Cache hits of 60% | 31-42% |
+| Cold scan of 25 µs; no operation 10% slower than with RocksDB | 24-32 µs; values of 100 kB are 19% slower |
+| One real node with 40 GB | Two loads timed out. Reads ran only at 12 GB. The missing keys after the unfinished load were not audited. |
+| Moves that copy files; rebuilds from all sources | Not built. [Designs](repair.md) exist. |
+| 90% of the peak at three times the capacity | [97% simulated, and 70-78% on processes](read-overload.md), from 14-20% |
+| 20,000 TLS clients in 15 s | 18.0, 15.2 and 14.9 s |
+| No transaction over twice the commit gap | The gaps are 32-44 and 170-175 ms, but the slowest transaction after a pause took 508-819 ms. |
+| A restore that grows with the nodes | 101-112 MB/s on one machine, and 37 MB/s on the fleet |
+| 64 consumers take 32 times the items of one | [24-26 times](queues.md). With 512 idle ones, an item takes 26 attempts at 2-4 items/s. |
+| Feeds: 1,000 subscribers within 20 ms | [13-17 ms](change-feeds.md) in four or more processes, but 33-55 ms in one or in Python |
+| Code layout | The drain table and separate scenario tests are not built. Of the renames, `salvage`, `stranded`, `seed`, `branch`, `lane`, `adoption`, `abandoned` and `continuous` remain. |
 
-## Storage
+## Met
 
-| Goal | State |
+| Goal | Result |
 |---|---|
-| Disk mix: 4 times FoundationDB | **Missed:** [1.4 to 1.8 times](measurements/disk-mix.md), and 1.2 times 0.3.0. The read-only p99 at the peak is 291-492 ms, against FoundationDB's 95-103. Two of three runs were not limited by CPU time, for an unknown reason. |
-| The native engine as the default | [Done](engine-selection.md). `moves`, `storage_model`, `storage-costs` and an [independent test](review-of-native-engine.md) pass. `power_loss` with all faults **failed** at the documented limit of the coordinators, and passed without old or empty disks. The full CI and an earlier bug's script then found two [memory bugs](native-engine.md#cleared-ranges-with-long-bounds), which are fixed. |
-| Conversion | [In place](engine-conversion.md), tested up to 1.6 GB |
-| Cold get 15 µs; cold scan 25 µs | 9-11 µs; **24-32 µs**, on a loaded machine |
-| At 200 times the memory: 1.2 and 2.5 reads, write amplification 10 | 1.01, 2.1 and 9-10 in the simulated scale model. **No real node of 40 GB has run.** |
-| Disk use of 1.5 times the live data | 1.12-1.44 after overwrites, and up to 1.77 during them |
-| No operation 10% slower than with RocksDB | **Missed:** values of 100 kB are 19% slower, and the read p99 during a compaction was 168 µs against 110 (one run each) |
-| Cache hits 60%; 0.45 engine reads | **Missed:** [42% and 0.67](value-cache.md) |
-| A hot tenant in 10 s | [8.1 s, simulated](hot-tenants.md), from 49 s |
-| Moves that copy files; rebuilds from all sources | **Not built.** A rebuild ran at 220 MB/s, and the writing p99 rose from 13 to 55 ms. [Designs](repair.md) exist. |
+| No known loss or wrong answer | The README lists none. The three known losses of `recover` [are fixed](loss-oracle.md), and so are about ten more bugs that the search found, **so others probably exist.** See the limits below. |
+| The independent check | [No violation](final-check.md) in 231,378 attempts of Python and Go clients under 30 faults, and in 23 restores. It broke two fixes, which were repaired and tested again. |
+| Compatibility | [Data of both releases opens](final-regressions.md) after a kill under load, and the client of 0.3.0 runs through the upgrade. One promise had become weaker, and is restored. |
+| Incarnations, the recovery plan, no code for 0.2.0 | Built |
+| The native engine as the default, with a conversion in place | [Done](engine-selection.md). A cold get takes 9-11 µs, and the disk use after overwrites is 1.12-1.44 times the data. |
+| Device reads and write amplification at 200 times the memory; a hot tenant in 10 s | 1.01, 2.1 and 9-10; 8.1 s (all simulated) |
+| A light neighbor leaves a writer 80% | 102, 120 and 120% on an idle machine. On a loaded one, 9 of 10 runs failed, with 56-81%. |
+| Idle watches; a team that is down during a recovery; a stalling log disk | [0.01 MB/s](idle-watches.md); [commits finish](outcomes-from-the-logs.md); replaced within 20 s (simulated) |
+| [Availability zones](availability-zones.md), backup, clones, exports and imports | Built. No container image was built, and no pod ran. |
+| [Expiry](expiry.md), feeds, queues, tenant status, FoundationDB's missing API, the portable client | Built, and used through Python and Go under faults. A renewal runs at 92-96% of a plain write. |
+| The manual | About 25,000 words, mostly by moving mechanisms to `docs/design/`. [It sufficed](manual.md) for a model as a new user, who did not run the `apt` and systemd steps. |
 
-## Messages
+## Limits of those results
 
-| Goal | State |
-|---|---|
-| Local fleet: 5 cores; p99 of 10 and 20 ms | **Missed:** [7.7-7.8 cores](role-counts.md), from 15.6 in 0.3.0; 13-25 and 19-38 ms. The clients' cores rose from 7.3 to 8.2, for an unknown reason. |
-| Counts that follow the load | Built. A sudden simulated 250,000/s on a cold cluster took two recoveries and 12 s to settle. One log group feeds 288 subscribers in the simulator, so no relay was built. |
-| The slow neighbor; idle watches | Met: 103-111% of the rate, from 11-13%; [0.01 MB/s](idle-watches.md) |
-| Light client: 80 µs | **Missed:** [244 µs](light-client.md) |
-| One slow proxy; `fleet-large` | **Missed**, both simulated: the others' logging rises from 5.9 to 20.5 ms; the sequencer is 66% busy |
-| Hot keys; 70,000 per core in memory; the real fleet | Not begun |
-
-## Failure tails
-
-| Goal | State |
-|---|---|
-| A team is down during a recovery | [Met](outcomes-from-the-logs.md); clients of 0.3.0 still wait |
-| A log's disk stalls periodically | Replaced within 20 s, simulated; its script passes |
-| No healthy proxy moves | Shown in the simulator. The script with 12,000 clients was not run. |
-| Recoveries without a fault | 3 of 100 simulated runs, from 9. The fleet has not run. |
-| 20,000 TLS clients in 15 s | **Missed in two of three runs:** 18.0, 15.2 and 14.9 s |
-| 90% at three times the capacity | **Not established** |
-| Gaps of 100 and 250 ms; no transaction over twice that | Gaps of 32-44 and 170-175 ms. **The slowest transaction after a pause took 508-819 ms.** |
-
-## Features
-
-| Goal | State |
-|---|---|
-| Availability zones; orchestration | [Built](availability-zones.md). The latency with 1 ms between them is only simulated. No image was built, and no pod ran. |
-| Backup | Built, with [clones, exports and imports](tenant-copies.md); the import ran against FoundationDB 7.3.79. **Missed:** a restore writes [101-112 MB/s](backup.md#on-an-idle-machine) and does not grow with the nodes, and a backup raised the read-only p99 by 14-41%. `fdbrestore` was not measured. Near a failure, `restore --time` may omit 250 ms instead of 50. |
-| [Expiry](expiry.md) | Built. A renewal runs at 92-96% of a plain write, and a key is gone within 0.3-0.4 s at p99, on a loaded machine. |
-| [Change feeds](change-feeds.md) | Built. 1,000 subscribers: 13-17 ms in four or more native processes, 19-21 ms in Go. **Missed** for one process (33-51 ms) and for Python (55 ms). A restore keeps a feed, but not its changes. |
-| [Queues](queues.md) | Built. **Missed:** 64 consumers take 24-26 times the items of one, against 32. With 512 idle consumers an item takes 1.0 attempts at 270 items/s, but **26 at 2-4 items/s**. |
-| The main job is no slower for these | **Unresolved:** one flawed comparison had an equal peak in memory, and 10-15% less for each core |
-| Tenant status, audit events, FoundationDB's missing API | Built, and [compared](mapped-reads.md) with 7.3.79 |
-| Portable client | API 800, glibc 2.17, client packages |
-| Build and layout | [Done](build-time.md), except that a change of a protocol header rebuilds about 500 objects. Open: the drain table, renames, separate scenario tests. |
-| Manual | It has a glossary, and the runs of old versions are in the journal. Open: 39,000 words against 25,000, and a new user's trial. |
-| The fleet and the final independent check | Not begun |
-
-## Checks that are still owed
-
-- 4,000 fresh seeds passed at c69fe133. **Five of 20,000 fail at 196a4ae4:** two lose rows in `recover`, and three miss a deadline; see the [open leads](open-leads.md#the-20000-seeds-of-196a4ae4). So the native engine is the default without having passed that gate. All seeded bugs have not run on one commit.
-- Of the scripts of earlier bugs, 27 passed with the native engine, and one failed until its fix. The others last ran on RocksDB. Those that look for its files need a port.
-- Reviews of the refusal in `restore --time`, of the native engine's simulated pacing, and of the renewed example test of expiry.
-- Seed 880899 failed on one build because RocksDB opened too slowly. Seed 67 lost rows in `recover` on an early build; it passes, and was not diagnosed.
-- Two tests depend on the random draws, and are [diagnosed](open-leads.md) but not fixed: `BusyReadVersionProxiesRedirectTheirExcessClients` and
-  `RecordedRecoveryKeepsTheLogsIfATeamFailsDuringTheRecruitment/0`. `JoinerThatFailsEachVerificationIsReplaced` failed once, and is not diagnosed.
-- `tests/unit/client` has no case for mapped reads, and seeds do not run them.
-- No review names the deletion of `old_node_view_test.cpp` (df4446b0), `storage_fails_during_salvage.py` (3539ce87) or `isolated_node_accepts_revoked_credential.py` (18ec176b), or the cuts in
-  `disaster_scenario.cpp`, `stale_state.toml` and `single_history.toml`. A second model compared `role_demand_test.cpp` with `proxy_demand_test.cpp`, and found no assertion weakened; the changed tests of placement counts have no such check.
-- `docs/guarantees.md` has a limit for new clients without an `.incarnation` file. Whether 0.3.0 protected such a client has not been tested, so that promise may have become weaker.
-- These gains were not timed alone and alternately on an idle machine: the four changes of the [value cache](value-cache.md), which were timed together; the engine's read changes; the hot tenant, which is only simulated; and the hedges under overload.
-- Seeds do not run the sampling of `tenant status`, and none has reached the move of a log from a stalling disk or a shrinking value cache.
-- The last full CI passed at 196a4ae4. The later commits change only Markdown files.
+- A witness of a lost commit is forgotten if it and the controller both fail within about 500 ms, after all logs have returned on old disks. Quarantined copies without a `former-copy` file stay unread.
+- A value of 0.3.0 that begins with the random 12-byte [deadline marker](../docs/design/encoding.md) loses 20 bytes in the upgrade.
+- A superseded generation that reaches no other node misses revocations. The client's SIGSEGV has only a probable cause, and did not recur on the fleet. Seed 940005835 is pinned by a known-issue test.
+- No independent tester has resumed a real log from a memory snapshot.
+- The checkers `history` and `power_loss` **fail unchanged,** at the documented wait for `recover`. Copies that run that command pass.
+- 182 of 187 reproducers pass, about 30 of them after a port. Four fail as in 0.3.0, and the light neighbor passes only on an idle machine. Three more need an idle machine.
+- All 483 seeded bugs ran at f7df38b6, and the ten survivors now have tests. Only the new or changed ones ran later.
+- Seeds do not run mapped reads or the sampling of `tenant status`. None has reached the move of a log from a stalling disk, or the refusal of a read for the event loop's queue.
+- Not timed alone and alternately on an idle machine: the four changes of the [value cache](value-cache.md), the engine's prefetch, the [row heap](row-heap.md), the hot tenant and the overload changes.
+- No second model has reviewed the tests of 228e6aa8, 3f273147 and e50e58b4, or the new limits in `BusySequencerNodeGivesUpItsResolver`.
+- The full CI passed at e50e58b4. The later commits change only Markdown files.

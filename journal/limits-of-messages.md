@@ -18,7 +18,7 @@ fixes of [first reads](first-reads.md#a-third-of-the-fleets-first-reads-missed) 
 | [`fleet-large`](#the-simulated-large-fleet): sequencer 30% busy; 2,000,000/s | 64% | 66% (simulated) | About 5% for the bytes | Missed; 2,000,000/s not run |
 | [In memory](#data-in-memory): 70,000/s for each core | 33,000-37,000 over 60 s | 45,000-47,000 over 60 s, at a p99 of 90-211 ms; 60,000-64,000 over 12 s | About 105,000 | Missed |
 | [Hot keys](#hot-keys): 5 times FoundationDB | 3.3-4.4 | Not compared again | 7.6 hops for each hand-over | Not shown |
-| A neighbor leaves a writer 80%; [idle watches](idle-watches.md) | 11-13%; 22 MB/s | 103-111%; 0.01 MB/s | | Met |
+| A neighbor leaves a writer 80%; [idle watches](idle-watches.md) | 11-13%; 22 MB/s | 102-120%, but 56-81% on a loaded machine; 0.01 MB/s | | Met on an idle machine |
 
 The fleet of 0.3.0 held 10 GB in memory. This one held 522 GB on disk, and ran a backup.
 

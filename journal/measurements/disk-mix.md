@@ -19,7 +19,15 @@ A transaction reads 6 to 8 kB from the device, from 13 to 15.
 
 ## Beside FoundationDB
 
-[The manual](../../docs/performance.md#data-on-disk) has the runs. They were on another machine than those above, whose speed is not comparable.
+These runs were on another machine than those above, whose speed is not comparable.
+
+| | CirrusKV 196a4ae4 | FoundationDB |
+|---|---|---|
+| Transactions/s for each server core | 13,700; 11,152; 11,429 | 7,705; 7,711; 8,379 |
+| Transactions/s | 53,154; 31,709; 31,132 | 30,248; 30,207; 32,876 |
+| Read-only p99 (ms) | 291; 492; 471 | 98; 103; 95 |
+| Writing p99 (ms) | 332; 565; 549 | 114; 126; 116 |
+| Resident size of a storage node (MiB) | 216 to 221 | 877 to 968 |
 
 | µs for each transaction | 196a4ae4 | FoundationDB |
 |---|---|---|
@@ -31,3 +39,21 @@ A transaction reads 6 to 8 kB from the device, from 13 to 15.
 
 Our second and third runs used only 2.7 to 2.8 of the 4 server cores, against 3.9 in the first, so something other than CPU time limited them. It was not examined. We write three times
 FoundationDB's bytes, so the disk is the first suspect.
+
+## The last comparison
+
+[The manual](../../docs/performance.md#data-on-disk) has the runs of e50e58b4. Each began once the other system had been idle for 8 s.
+
+| | e50e58b4 | FoundationDB |
+|---|---|---|
+| Transactions/s | 41,469; 43,700; 40,099 | 19,575; 19,873; 19,663 |
+| Storage; logs; stateless (µs) | 63-69; 7-8; 16-18 | 131-133; 28-30; 34-35 |
+| Clients (µs) | 119-129 | 292-294 |
+| Seconds of work after the run | 7; 7; 8 | 17; 19; 28 |
+| For each server core, with that work | 11,049; 11,221; 10,388 | 3,993; 3,994; 3,774 |
+| Bytes written for each transaction, with that work | 2,640; 3,500; 3,621 | 10,058; 9,333; 9,177 |
+
+FoundationDB wrote 5.7 GB after each run. In the earlier comparison that work would have overlapped our next run, which fits its two runs with idle cores. With it counted, the ratio is 2.8.
+
+**The ratio rose from 1.4-1.8 to 2.1-2.2 because FoundationDB was slower, not because we were faster.** Each of its roles, and its client, took about 1.5 times the earlier CPU time, while ours took 1.0 to 1.3 times.
+Both the machine and its build were new, and the cause was not found. So the README gives the whole range.

@@ -289,3 +289,16 @@ user-space tunnel with round trips of 2 to 8 ms.
 - Give each storage node its own disk, with room for three times its data: compaction is lazy. A team refuses growth
   [before the disk is full](../../docs/design/full-disks.md).
 - Keep two spare log nodes, and spare storage nodes in two zones.
+
+## Summary of the known costs before 0.4.0
+
+| Cause | Effect |
+|---|---|
+| [TLS](performance.md#costs-of-features) | 12 to 20% fewer transactions for each core |
+| [`libfdb_c.so`](performance.md#clients) in place of the native client | About 3 µs for each transaction. One network thread serves all application threads, unless you [add more](../../docs/client.md#threads). |
+| A range read of many megabytes | Its buffer makes the client's cost grow faster than the size. Set a byte limit. |
+| [Hot keys](contention.md#hot-keys-beside-foundationdb) | A key admits one commit for each conflict window, at two attempts for each commit. That was 3.3 to 5.8 times FoundationDB's rate. |
+| [A neighbor's 10 MB commits](contention.md#noisy-neighbors) | Each delays all later versions while it is copied and synced, so the other tenants' p99 rises 8 times or more. |
+| [A rebuild](performance.md#repair) on the disk of a log | The p99 of writes rises 8 times. |
+
+A transaction took about 2 packets at a read version proxy, a commit 2.5 at its proxy, and a read 3 at storage. On small virtual machines, a commit proxy peaked at 58,000 to 72,000 writing transactions/s.
