@@ -63,4 +63,4 @@ which lacks [two](bugs/bug-two-seeds-of-0.4.0.md) [small](bugs/bug-returning-nod
 - Seeds do not run mapped reads or the sampling of `tenant status`. None has reached the move of a log from a stalling disk, or the refusal of a read for the event loop's queue.
 - Not timed alone and alternately on an idle machine: the four changes of the [value cache](value-cache.md), the engine's prefetch, the [row heap](row-heap.md), the hot tenant and the overload changes.
 - No second model has reviewed the tests of 228e6aa8, 3f273147 and e50e58b4, or the new limits in `BusySequencerNodeGivesUpItsResolver`.
-- The full CI passed at e50e58b4. The later commits change only Markdown files.
+- The README's `make run` and first transaction work in a fresh clone. The full CI passed at e50e58b4. The later commits change only Markdown files.
