@@ -15,6 +15,9 @@ constexpr Duration kFitnessCheckInterval = 100ms;
 constexpr Duration kViewTimeout = 1s;  // After a change of the coordinators.
 constexpr Duration kMinHandOverInterval = 5s;
 constexpr Duration kMaxHandOverInterval = 10min;
+// The link of its availability zone may end a controller's term, so its successor should be in
+// another one. It exceeds each result of get_penalty(), and applies twice during the term.
+constexpr uint32_t kSharedAvailabilityZonePenalty = 8;
 // About that of a resignation 30 s ago, so the node still gets a term if the others keep resigning.
 constexpr uint32_t kBlockedPortPenalty = 500;
 constexpr uint32_t kWrongClockPenalty = 500'000;
@@ -145,6 +148,8 @@ Task<> ControllerHost::follow_fitness() {
                        (links_.is_link_slow() ? kSlowLinkPenalty : 0));
     const uint32_t new_penalty =
         unfitness + (links_.is_port_blocked() ? kBlockedPortPenalty : 0) +
+        (links_.is_beside_controller() ? kSharedAvailabilityZonePenalty : 0) +
+        (links_.was_recently_beside_controller() ? kSharedAvailabilityZonePenalty : 0) +
         get_penalty(options_.capabilities, view != nullptr && has_proxy(*view, context_.node.id));
     if (std::exchange(penalty, new_penalty) != new_penalty) elector_.set_penalty(penalty);
     if (unfitness > previous) elector_.resign();

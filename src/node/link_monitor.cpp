@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kControllerProbeInterval = 400ms;
 constexpr Duration kControllerProbeTimeout = 300ms;
+constexpr Duration kControllerMemoryDuration = 10s;
 constexpr Duration kCoordinatorProbeInterval = 200ms;
 constexpr Duration kRoundTripResolution = 10ms;
 
@@ -52,8 +53,9 @@ Result<LinkProbeReply> LinkMonitor::handle_probe(const LinkProbeRequest& request
         std::clamp(last_granted_padding_time_ + kPaddingGrantInterval, now, now + kMaxPaddingDelay);
     padding_delay = last_granted_padding_time_ - now;
   }
-  return LinkProbeReply{context_.node.zone, elector_.get_campaign().is_elected(), round_trip_,
-                        has_high_bandwidth_, padding_delay};
+  return LinkProbeReply{context_.node.zone, elector_.get_campaign().is_elected(),
+                        round_trip_,        has_high_bandwidth_,
+                        padding_delay,      context_.node.availability_zone};
 }
 
 Task<> LinkMonitor::probe_controller() {
@@ -63,7 +65,14 @@ Task<> LinkMonitor::probe_controller() {
     if (const auto& elected = elector_.get_campaign().get_controller()) peers = {elected->address};
     const auto answer = co_await measure_round_trip(peers, kControllerProbeTimeout);
     reachable_controller_.reset();
-    if (answer.has_value() && answer->reply.is_controller) reachable_controller_ = peers.front();
+    if (answer.has_value() && answer->reply.is_controller) {
+      reachable_controller_ = peers.front();
+      const std::string& name = context_.node.availability_zone;
+      is_beside_controller_ = !name.empty() && answer->reply.availability_zone == name;
+    }
+    if (is_beside_controller_) {
+      controller_memory_expiry_ = context_.runtime.get_time() + kControllerMemoryDuration;
+    }
     should_probe_coordinators_ = !answer.has_value() || answer->reply.zone == context_.node.zone ||
                                  answer->round_trip >= LinkSpeed::kMinSlowRoundTrip;
     if (!should_probe_coordinators_) record_measurement(*answer);
@@ -116,7 +125,8 @@ Task<> LinkMonitor::probe_own_port(std::function<bool()> is_awaiting_view) {
   }
 }
 
-// A machine's firewall need not apply within the machine, so only other zones count.
+// A machine's firewall need not apply within the machine, so only other zones count. That of a
+// subnet or an availability zone admits some of those, so their majority decides.
 Task<bool> LinkMonitor::detect_blocked_port() {
   std::vector<Address> peers;
   if (const std::optional<Membership>& membership = elector_.get_counter().get_membership()) {
@@ -132,14 +142,19 @@ Task<bool> LinkMonitor::detect_blocked_port() {
   for (const Address& peer : peers) {
     calls.add(peer, context_.transport.call({peer, kLinkService}, request));
   }
-  bool has_ping_failed = false;
+  size_t success_count = 0;
+  size_t failure_count = 0;
   while (const auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok()) continue;
-    if (completion->result->unreachable_peers.empty()) co_return false;
-    has_ping_failed |= !completion->result->is_link_busy;
+    if (!completion->result->unreachable_peers.empty()) {
+      failure_count += completion->result->is_link_busy ? 0 : 1;
+    } else if (2 * ++success_count >= peers.size()) {
+      co_return false;
+    }
   }
-  if (has_ping_failed) CIRRUS_PROBE("a node detects that its port is blocked");
-  co_return has_ping_failed;
+  if (failure_count <= success_count) co_return false;
+  CIRRUS_PROBE("a node detects that its port is blocked");
+  co_return true;
 }
 
 // Requires slow transfers to two peers, one of which has measured a fast transfer itself.

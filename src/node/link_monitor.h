@@ -28,9 +28,16 @@ class LinkMonitor {
     return speed_.was_recently_slow(context_.runtime.get_time());
   }
 
-  // Whether, in the last check, coordinators of other zones answered this node, but none of them
-  // could connect to it.
+  // Whether, in the last check, coordinators of other zones answered this node, but most of those
+  // could not connect to it.
   bool is_port_blocked() const { return is_port_blocked_; }
+
+  // Whether the last controller that answered a probe is in this node's availability zone, and
+  // whether any has been in the last seconds.
+  bool is_beside_controller() const { return is_beside_controller_; }
+  bool was_recently_beside_controller() const {
+    return context_.runtime.get_time() < controller_memory_expiry_;
+  }
 
  private:
   struct Measurement {
@@ -58,6 +65,8 @@ class LinkMonitor {
   std::optional<Address> reachable_controller_;
   bool should_probe_coordinators_ = false;
   bool is_port_blocked_ = false;
+  bool is_beside_controller_ = false;
+  Instant controller_memory_expiry_;
   bool has_high_bandwidth_ = false;
   Instant next_bandwidth_probe_time_;
   Instant last_granted_padding_time_;  // The end of the latest `padding_delay` given to a peer.

@@ -33,8 +33,9 @@ struct LinkProbeReply {
   Duration round_trip{};            // From the answering node to its nearest other zone.
   bool has_high_bandwidth = false;  // In the answering node's last bandwidth probe.
   Duration padding_delay{};         // How long the caller should wait before its next padded probe.
+  std::string availability_zone;
   CIRRUS_FIELDS((1, zone), (2, is_controller), (3, round_trip), (4, has_high_bandwidth),
-                (5, padding_delay));
+                (5, padding_delay), (6, availability_zone));
 };
 
 // To kLinkMonitorService.

@@ -10,6 +10,7 @@
 #include "cluster/link_service.h"
 #include "cluster/placement_policy.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
+#include "roles/controller/failure_detection/coordinator_monitor.h"
 #include "roles/controller/failure_detection/outage_monitor.h"
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
@@ -70,6 +71,7 @@ class Controller final : public ControllerRole {
     audited_handlers_.add_handler(service_, this, &Controller::handle_accept_recovery_plan,
                                   describe_plan_acceptance);
     tasks_.spawn(run_clock());
+    tasks_.spawn(monitor_coordinators(context_));
     tasks_.spawn(run_generations());
   }
 
@@ -108,6 +110,8 @@ class Controller final : public ControllerRole {
       co_await sleep_until_tick(context_.runtime, options_.tick_interval);
       registry_.advance_clock(context_.runtime.get_time() - start_time);
       nodes_changed_.notify_all();
+      if (!registry_.is_coordinator_majority_cut_off())
+        last_reachable_time_ = registry_.get_clock();
       if (resignation_) continue;
       resignation_ = find_resignation_reason();
       if (resignation_) context_.health_changed.notify_all();
@@ -116,9 +120,17 @@ class Controller final : public ControllerRole {
 
   std::optional<Error> find_resignation_reason() const {
     // The planning for an acceptance takes seconds, and a successor would have to repeat it.
-    if (!recovery_ || !acceptances_.empty()) return std::nullopt;
+    if (!acceptances_.empty()) return std::nullopt;
     Duration timeout =
         recovery_count_ > 0 ? options_.resignation_timeout : options_.successor_resignation_timeout;
+    // The election needs only the controller's own connections, so it would keep its term.
+    if (registry_.get_clock() - last_reachable_time_ >= timeout / kPartitionSpeedup &&
+        !(recovery_ && recovery_->has_wait_state())) {
+      CIRRUS_PROBE("a majority of the coordinators cannot connect to the controller");
+      return make_error(ErrorCode::unavailable,
+                        "most coordinators answer, but other zones cannot connect to this node");
+    }
+    if (!recovery_) return std::nullopt;
     // Each proves that another candidate may have a link that this controller lacks.
     const bool is_unreachable = is_unreachable_from_other_zones();
     if (registry_.has_relayed_node() || registry_.is_controller_cut_off() || is_unreachable) {
@@ -422,6 +434,7 @@ class Controller final : public ControllerRole {
   std::optional<GenerationSupervisor> supervisor_;
   Instant recovery_start_time_;
   std::optional<Error> resignation_;
+  Duration last_reachable_time_{};  // The last tick without is_coordinator_majority_cut_off().
   uint64_t recovery_count_ = 0;
   uint32_t stalled_generation_count_ = 0;       // Consecutive ones that committed nothing.
   bool has_last_generation_committed_ = false;  // Of this term.

@@ -11,6 +11,7 @@
 #include "roles/controller/placement/coordinator_plan.h"
 #include "roles/controller/placement/drain_reconciler.h"
 #include "roles/controller/placement/reachability_reconciler.h"
+#include "roles/controller/placement/spread_guard.h"
 #include "roles/controller/state_changes.h"
 #include "roles/controller/suspension_reconciler.h"
 #include "runtime/combinators.h"
@@ -29,10 +30,17 @@ std::optional<NodeInfo> find_colocated_node(const ClusterView& view, const NodeI
   return colocated_node;
 }
 
-// Whether a role outside the controller's zone has also failed to reach a silent node.
+// Whether a role that does not share the controller's link has also failed to reach a silent node.
+// If the silent nodes are in several availability zones, that may be the link of its own one.
 bool is_silence_confirmed(const LinkCheck& check, const NodeInfo& controller) {
+  const bool may_be_isolated =
+      check.silent_availability_zones.size() > 1 &&
+      !check.silent_availability_zones.contains(controller.availability_zone);
   return std::ranges::any_of(check.broken_links, [&](const auto& link) {
-    return link.first.zone != controller.zone && check.silent_nodes.contains(link.second.id);
+    const bool shares_link =
+        link.first.zone == controller.zone ||
+        (may_be_isolated && count_colocated_members({&link.first, 1}, controller) > 0);
+    return !shares_link && check.silent_nodes.contains(link.second.id);
   });
 }
 
@@ -67,6 +75,7 @@ const ClusterView& GenerationSupervisor::publish_first_view(TransactionRoles rol
   view_.is_log_space_low = is_log_space_low();
   context_.registry.set_log_groups(view_.get_generation().log_groups);
   reconciler_.record_failed_nodes(context_.views.get().get());
+  reconciler_.record_restricted_nodes(view_);
   reconciler_.update_replaceable_roles(view_);
   publish_view();
   return *publisher_.get_view();
@@ -169,7 +178,7 @@ std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& 
     return Fault{.reason = "a needed node answers its peers but not the controller",
                  .is_controller_suspect = true};
   }
-  for (const NodeId node : check.blamed_nodes) registry.record_link_fault(node);
+  registry.record_link_faults(check.blamed_nodes);
   for (const NodeId node : check.silent_nodes) registry.record_silence(node);
   context_.nodes_changed.notify_all();
   if (!check.silent_nodes.empty()) return std::nullopt;
@@ -198,6 +207,8 @@ Task<bool> GenerationSupervisor::check_recovery_is_possible() {
                                                context_.options.link_check_timeout);
   for (const NodeId node : check.blamed_nodes) context_.registry.record_fault(node);
   if (!check.blamed_nodes.empty()) co_return false;
+  const Status spread = co_await check_log_spread(context_, roles->log_groups);
+  if (!spread.is_ok()) co_return false;
   const Result<ClusterConfiguration> empty_change = co_await context_.store.configure({});
   co_return empty_change.is_ok();
 }

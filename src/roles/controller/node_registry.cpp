@@ -10,7 +10,8 @@
 namespace cirrus::controller {
 namespace {
 
-constexpr Duration kLinkFaultDuration = 10s;
+// Several probes of monitor_coordinators().
+constexpr Duration kCutOffDuration = 2s;
 constexpr Duration kMinRecentFaultDuration = 5s;
 // Longer than a failed link check, which must outrank a link that is only slow.
 constexpr Duration kSlowLinkRenewalInterval = 1s;
@@ -120,6 +121,7 @@ uint64_t NodeRegistry::record_relayed_heartbeat(NodeReport report, uint64_t toke
 
 void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   relay_tokens_.erase(report.node.id);
+  if (record.session != 0) cut_off_times_.erase(report.node.id);
   deferred_opening_times_.erase(report.node.address);
   record.is_relayed = record.session == 0;
   record.is_silent = false;
@@ -284,29 +286,60 @@ uint32_t NodeRegistry::get_penalty(const NodeRecord& record) const {
 
 void NodeRegistry::record_link_fault(NodeId node) {
   record_fault(node);
-  if (const NodeRecord* record = find_node(node)) record_zone_fault(*record);
+  if (const NodeRecord* record = find_node(node)) {
+    link_faults_.record_fault(record->report.node, clock_);
+  }
+}
+
+void NodeRegistry::record_link_faults(const std::set<NodeId>& nodes) {
+  std::set<NodeId> suspects;
+  for (const NodeId node : nodes) {
+    const NodeRecord* record = find_node(node);
+    if (record != nullptr &&
+        link_faults_.is_in_suspect_availability_zone(record->report.node, clock_)) {
+      suspects.insert(node);
+    }
+  }
+  for (const NodeId node : suspects.empty() ? nodes : suspects) record_link_fault(node);
 }
 
 void NodeRegistry::record_slow_link(const NodeRecord& record, bool was_slow) {
   if (!was_slow) {
     record_link_fault(record.report.node.id);
   } else if (clock_ - get_link_faults(record).last_time >= kSlowLinkRenewalInterval) {
-    record_zone_fault(record);
+    link_faults_.record_fault(record.report.node, clock_);
   }
 }
 
-void NodeRegistry::record_zone_fault(const NodeRecord& record) {
-  const LinkFaults faults = get_link_faults(record);
-  // One observation may blame several nodes of a zone.
-  if (faults.count > 0 && faults.last_time == clock_) return;
-  link_faults_[record.report.node.zone] = {clock_, faults.count + 1};
+LinkFaults NodeRegistry::get_link_faults(const NodeRecord& record) const {
+  return link_faults_.get_faults(record.report.node, clock_);
 }
 
-LinkFaults NodeRegistry::get_link_faults(const NodeRecord& record) const {
-  const auto entry = link_faults_.find(record.report.node.zone);
-  const bool is_recent =
-      entry != link_faults_.end() && clock_ - entry->second.last_time < kLinkFaultDuration;
-  return is_recent ? entry->second : LinkFaults();
+// A member may have restarted with other labels.
+bool NodeRegistry::has_coordinator_majority(const std::string& availability_zone) const {
+  const size_t member_count = std::ranges::count_if(coordinators_, [&](const NodeInfo& member) {
+    const NodeRecord* record = find_node(member.id);
+    return (record == nullptr ? member : record->report.node).availability_zone ==
+           availability_zone;
+  });
+  return 2 * member_count > coordinators_.size();
+}
+
+bool NodeRegistry::is_cut_off_coordinator(NodeId node) const {
+  const auto entry = cut_off_times_.find(node);
+  return entry != cut_off_times_.end() && clock_ - entry->second < kCutOffDuration &&
+         !is_alive(node);
+}
+
+bool NodeRegistry::is_coordinator_majority_cut_off() const {
+  size_t live_count = 0;
+  size_t cut_off_count = 0;
+  for (const NodeInfo& member : coordinators_) {
+    live_count += is_alive(member.id) ? 1 : 0;
+    cut_off_count += is_cut_off_coordinator(member.id) ? 1 : 0;
+  }
+  return 2 * live_count <= coordinators_.size() &&
+         2 * (live_count + cut_off_count) > coordinators_.size();
 }
 
 void NodeRegistry::record_silence(NodeId node) {

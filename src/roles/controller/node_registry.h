@@ -1,6 +1,5 @@
 #pragma once
 
-#include <compare>
 #include <map>
 #include <set>
 #include <string>
@@ -9,6 +8,7 @@
 #include "protocol/controller_messages.h"
 #include "roles/controller/controller.h"
 #include "roles/controller/failure_detection/disk_speed.h"
+#include "roles/controller/failure_detection/link_faults.h"
 #include "roles/controller/failure_detection/progress_monitor.h"
 #include "roles/controller/failure_detection/recurring_stalls.h"
 #include "roles/controller/failure_detection/speed_comparison.h"
@@ -55,15 +55,6 @@ struct NodeRecord {
   Duration recent_fault_expiry{};
 
   const RoleHealth* find_role(rpc::ServiceId service) const;
-};
-
-// The recent link faults of one zone. Lower is better: a fault that lasts is observed again and
-// again, so the zone with the latest one is the most likely to fail next.
-struct LinkFaults {
-  Duration last_time{};
-  uint32_t count = 0;
-
-  friend auto operator<=>(const LinkFaults&, const LinkFaults&) = default;
 };
 
 // The nodes that have registered with this controller, and what their reports say of their health.
@@ -118,7 +109,21 @@ class NodeRegistry {
   // The same for a node whose link is cut or slow. The other nodes of its zone may share that link,
   // so for a shorter time the whole zone is the last resort of placement.
   void record_link_fault(NodeId node);
+  // For the nodes that one observation blames. Those of a suspect availability zone explain it.
+  void record_link_faults(const std::set<NodeId>& nodes);
   LinkFaults get_link_faults(const NodeRecord& record) const;
+
+  // Those of the register.
+  void set_coordinators(const std::vector<NodeInfo>& coordinators) { coordinators_ = coordinators; }
+  const std::vector<NodeInfo>& get_coordinators() const { return coordinators_; }
+  bool has_coordinator_majority(const std::string& availability_zone) const;
+
+  // A coordinator is cut off if it is not alive, and has recently answered the controller but
+  // failed to connect to it. It has not failed.
+  void record_cut_off_coordinator(NodeId node) { cut_off_times_[node] = clock_; }
+  bool is_cut_off_coordinator(NodeId node) const;
+  // Whether the live coordinators are a majority only together with those that are cut off.
+  bool is_coordinator_majority_cut_off() const;
 
   // `node` is not alive until its next report.
   void record_silence(NodeId node);
@@ -182,7 +187,6 @@ class NodeRegistry {
  private:
   void apply_report(NodeRecord& record, NodeReport report);
   void record_slow_link(const NodeRecord& record, bool was_slow);
-  void record_zone_fault(const NodeRecord& record);
   void update_storage_stall(NodeRecord& record, const NodeReport& report, Duration interval);
   void update_disk_speed(NodeRecord& record, Duration interval) const;
   std::optional<RecurringStalls::PeerStalls> find_log_peer_stalls(NodeId node) const;
@@ -195,7 +199,9 @@ class NodeRegistry {
   std::map<NodeId, NodeRecord> records_;
   std::map<NodeId, uint64_t> relay_tokens_;
   std::map<Address, Duration> deferred_opening_times_;  // Of each node's last such report.
-  std::map<std::string, LinkFaults> link_faults_;       // By zone.
+  LinkFaultHistory link_faults_;
+  std::vector<NodeInfo> coordinators_;
+  std::map<NodeId, Duration> cut_off_times_;
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;

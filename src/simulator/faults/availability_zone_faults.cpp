@@ -8,9 +8,14 @@ namespace {
 
 constexpr size_t kAvailabilityZoneCount = 3;
 
-void partition_nodes(FaultContext& context, const ProcessList& nodes, Duration duration) {
+ProcessList list_other_processes(const FaultContext& context, const ProcessList& nodes) {
   ProcessList others = context.world.get_processes();
   std::erase_if(others, [&](Process* process) { return std::ranges::count(nodes, process) > 0; });
+  return others;
+}
+
+void partition_nodes(FaultContext& context, const ProcessList& nodes, Duration duration) {
+  const ProcessList others = list_other_processes(context, nodes);
   SimulatedNetwork& network = context.world.get_network();
   network.partition(nodes, others);
   context.end_fault_after(duration, [&network, nodes, others] {
@@ -27,6 +32,23 @@ bool interrupt_availability_zone(FaultContext& context, Process& target) {
     machines.push_back(&draw_machine(context));
   }
   return try_interrupt_machines(context, machines, context.draw_duration());
+}
+
+void flap_links(FaultContext& context, const ProcessList& nodes, Duration duration) {
+  for (Duration delay{}; delay < duration;) {
+    const Duration outage = std::min(context.random.draw_duration(200ms, 1s), duration - delay);
+    context.end_fault_after(delay,
+                            [&context, nodes, outage] { partition_nodes(context, nodes, outage); });
+    delay += outage + context.random.draw_duration(100ms, 1s);
+  }
+}
+
+bool disturb_availability_zone(FaultContext& context, Process& target) {
+  const std::string& name = context.cluster.get_machine(target).availability_zone;
+  if (name.empty()) return false;
+  const PartialLinkFault fault = context.random.draw_element(kPartialLinkFaults);
+  disturb_links(context, list_machines(context, name), fault, context.draw_duration());
+  return true;
 }
 
 // The clients and any further availability zone still reach both sides.
@@ -84,6 +106,7 @@ bool label_machines(FaultContext& context, Process& /*target*/) {
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"availability_zone_outage", FaultLevel::transient, interrupt_availability_zone},
     {"availability_zone_partition", FaultLevel::transient, separate_availability_zones},
+    {"availability_zone_link_fault", FaultLevel::transient, disturb_availability_zone},
     {"availability_zone_maintenance", FaultLevel::transient, maintain_availability_zone},
     {"availability_zone_labels", FaultLevel::transient, label_machines},
 });
@@ -100,6 +123,33 @@ std::vector<const Machine*> list_machines(const FaultContext& context, const std
   std::erase_if(machines,
                 [&](const Machine* machine) { return machine->availability_zone != name; });
   return machines;
+}
+
+void disturb_links(FaultContext& context, const std::vector<const Machine*>& machines,
+                   PartialLinkFault fault, Duration duration) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"flapping", "inbound block", "outbound block", "packet loss"});
+  ProcessList nodes;
+  std::vector<std::string> zones;
+  for (const Machine* machine : machines) {
+    std::ranges::copy(machine->nodes, std::back_inserter(nodes));
+    zones.push_back(machine->zone);
+  }
+  context.world.log("FAULT",
+                    fmt::format("{} at {} for {:.2f} s", kNames.at(static_cast<size_t>(fault)),
+                                fmt::join(zones, ", "), to_seconds(duration)));
+  if (fault == PartialLinkFault::flapping) return flap_links(context, nodes, duration);
+  SimulatedNetwork& network = context.world.get_network();
+  ProcessList others = list_other_processes(context, nodes);
+  if (fault == PartialLinkFault::packet_loss) {
+    network.lose_packets(nodes, others, context.random.draw_fraction() / 2);
+    return context.end_fault_after(
+        duration, [&network, nodes, others] { network.lose_packets(nodes, others, 0); });
+  }
+  if (fault == PartialLinkFault::outbound_block) std::swap(nodes, others);
+  network.block_connections(others, nodes);
+  context.end_fault_after(
+      duration, [&network, nodes, others] { network.unblock_connections(others, nodes); });
 }
 
 bool try_interrupt_machines(FaultContext& context, const std::vector<const Machine*>& machines,

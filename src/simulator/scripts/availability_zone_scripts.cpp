@@ -47,6 +47,40 @@ bool lose_availability_zone_and_machine(FaultContext& context, Violations& viola
   return true;
 }
 
+// An availability zone has a partial link fault, and then fails. It must never hold all logs of a
+// group, or its loss would take acknowledged commits.
+bool lose_disturbed_availability_zone(FaultContext& context, Violations& violations) {
+  if (wait_for_tolerance(context).availability_zone_count == 0) return false;
+  SimulatedCluster& cluster = context.cluster;
+  const Machine& controller =
+      cluster.get_machine(cluster.get_process(context.snapshot.view->controller));
+  const std::string name =
+      (context.random.draw_boolean(0.7) ? controller : draw_machine(context)).availability_zone;
+  const std::vector<const Machine*> machines = list_machines(context, name);
+  const PartialLinkFault fault = context.random.draw_element(kPartialLinkFaults);
+  const Duration duration = context.random.draw_duration(1s, 12s);
+  disturb_links(context, machines, fault, duration);
+
+  const auto is_confined = [&](const LogGroup& group) {
+    return std::ranges::all_of(group.replicas, [&](const RoleInstance& log) {
+      return log.node.availability_zone == name;
+    });
+  };
+  const auto has_confined_group = [&] {
+    const auto& view = context.snapshot.view;
+    return view.has_value() && std::ranges::any_of(view->get_generation().log_groups, is_confined);
+  };
+  if (poll_snapshot(context, has_confined_group, duration, 100ms)) {
+    violations.add("placement: generation {} has all logs of a group in {}",
+                   get_generation_id(context), name);
+  } else if (try_interrupt_machines(context, machines, kScriptTimeout)) {
+    context.world.run_for(AvailabilityProber::kRecoveryLimit);
+    AvailabilityProber prober(cluster);
+    prober.check_availability(3s, violations);
+  }
+  return true;
+}
+
 // An outage that outlasts the failure timeout of a machine replaces no storage node.
 bool lose_availability_zone_briefly(FaultContext& context, Violations& violations) {
   AvailabilityProber prober(context.cluster);
@@ -77,6 +111,7 @@ bool has_even_availability_zones(const ClusterOptions& options) {
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"availability_zone_loss", lose_availability_zone_and_machine, has_three_availability_zones},
     {"availability_zone_and_machine_loss", lose_availability_zone_and_machine, has_nine_machines},
+    {"disturbed_availability_zone_loss", lose_disturbed_availability_zone, has_nine_machines},
     {"short_availability_zone_outage", lose_availability_zone_briefly, has_even_availability_zones,
      true},
 });

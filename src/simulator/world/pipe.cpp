@@ -5,6 +5,8 @@
 namespace cirrus::simulator {
 namespace {
 
+constexpr Duration kMinRetransmissionTimeout = 200ms;
+
 Error make_reset_error() { return {ErrorCode::connection_failed, "connection reset"}; }
 
 void charge_transfer(Process& process, Duration call_cost, size_t byte_count) {
@@ -82,6 +84,11 @@ void Pipe::send_segment(BytesView bytes) {
   Duration arrival_time = sender_.process.get_busy_until() + latency;
   arrival_time += sender_.process.queue_packet(interface_cost);
   arrival_time += receiver_.process.queue_packet(interface_cost);
+  // A retransmission also carries the bytes that have been written meanwhile.
+  if (in_flight_.empty() || in_flight_.back().arrival_time <= arrival_time) {
+    arrival_time += world.get_network().draw_loss_delay(sender_.process, receiver_.process,
+                                                        kMinRetransmissionTimeout);
+  }
   if (!in_flight_.empty()) arrival_time = std::max(arrival_time, in_flight_.back().arrival_time);
   arrival_time += Duration(1s) * std::ssize(bytes) /
                   std::min(world.get_network().get_bytes_per_second(sender_.process),

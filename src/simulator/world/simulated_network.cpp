@@ -9,6 +9,8 @@ namespace cirrus::simulator {
 namespace {
 
 constexpr Duration kSynRetransmissionInterval = 1s;
+// No retransmission is lost after this time, so that a delay does not long outlast its fault.
+constexpr Duration kMaxLossDelay = 3s;
 
 void close_socket(Socket& socket, Pipe& output) {
   if (std::exchange(socket.state, Socket::State::closed) == Socket::State::open) {
@@ -101,6 +103,37 @@ void SimulatedNetwork::block_connections(const ProcessList& clients, const Proce
   }
 }
 
+void SimulatedNetwork::unblock_connections(const ProcessList& clients, const ProcessList& servers) {
+  for (const Process* client : clients) {
+    for (const Process* server : servers) {
+      blocked_connections_.erase(get_route_key(*client, *server));
+    }
+  }
+  retransmit_all();
+}
+
+void SimulatedNetwork::lose_packets(const ProcessList& first_side, const ProcessList& second_side,
+                                    double probability) {
+  for (const Process* first : first_side) {
+    for (const Process* second : second_side) {
+      loss_probabilities_[get_route_key(*first, *second)] = probability;
+      loss_probabilities_[get_route_key(*second, *first)] = probability;
+    }
+  }
+}
+
+Duration SimulatedNetwork::draw_loss_delay(const Process& sender, const Process& receiver,
+                                           Duration timeout) {
+  if (loss_probabilities_.empty()) return {};
+  const auto entry = loss_probabilities_.find(get_route_key(sender, receiver));
+  if (entry == loss_probabilities_.end()) return {};
+  Duration delay{};
+  while (delay < kMaxLossDelay && world_.get_random().draw_boolean(entry->second)) {
+    delay += std::exchange(timeout, 2 * timeout);
+  }
+  return delay;
+}
+
 void SimulatedNetwork::isolate(const ProcessList& processes) {
   ProcessList others = world_.get_processes();
   std::erase_if(others, [&](Process* other) { return std::ranges::count(processes, other) > 0; });
@@ -111,6 +144,7 @@ void SimulatedNetwork::heal() {
   blocked_routes_.clear();
   blocked_connections_.clear();
   route_delays_.clear();
+  loss_probabilities_.clear();
   lookup_delays_.clear();
   bandwidth_limits_.clear();
   segment_limits_.clear();
@@ -210,6 +244,12 @@ Task<Result<std::unique_ptr<Connection>>> SimulatedNetwork::connect(Process& cli
                                                    : &listener->second->get_process();
     if (server != nullptr && (!can_reach(client, *server) || !can_reach(*server, client) ||
                               are_connections_blocked(client, *server))) {
+      co_await sleep_for(kSynRetransmissionInterval);
+      continue;
+    }
+    // The handshake needs a packet in each direction.
+    if (server != nullptr && (draw_loss_delay(client, *server, kMaxLossDelay) > 0s ||
+                              draw_loss_delay(*server, client, kMaxLossDelay) > 0s)) {
       co_await sleep_for(kSynRetransmissionInterval);
       continue;
     }

@@ -29,6 +29,12 @@ class SimulatedNetwork {
   // Like a firewall, holds back what `clients` send to `servers` on the connections that they open,
   // until heal(). The connections that `servers` open to `clients` work in both directions.
   void block_connections(const ProcessList& clients, const ProcessList& servers);
+  void unblock_connections(const ProcessList& clients, const ProcessList& servers);
+
+  // Loses each packet between the two sides with `probability`, until heal(). TCP retransmits it
+  // with an exponential backoff.
+  void lose_packets(const ProcessList& first_side, const ProcessList& second_side,
+                    double probability);
 
   // Partitions `processes` from all other current processes.
   void isolate(const ProcessList& processes);
@@ -58,6 +64,8 @@ class SimulatedNetwork {
   bool are_connections_blocked(const Process& client, const Process& server) const;
   bool is_segment_too_large(const Process& sender, const Process& receiver, size_t size) const;
   Duration draw_latency(const Process& sender, const Process& receiver);
+  // The time until a transmission succeeds, if the first retransmission follows after `timeout`.
+  Duration draw_loss_delay(const Process& sender, const Process& receiver, Duration timeout);
   int64_t get_bytes_per_second(const Process& process) const;
 
   // The remaining members serve Process and its Runtime.
@@ -100,6 +108,7 @@ class SimulatedNetwork {
   HashSet<uint64_t> blocked_routes_;
   HashSet<uint64_t> blocked_connections_;
   HashMap<uint64_t, Duration> route_delays_;
+  HashMap<uint64_t, double> loss_probabilities_;
   HashMap<size_t, Duration> lookup_delays_;    // By process index.
   HashMap<size_t, int64_t> bandwidth_limits_;  // By process index.
   HashMap<size_t, size_t> segment_limits_;     // By process index.

@@ -1,5 +1,6 @@
 // Whole clusters on three availability zones, with the production timeouts.
 
+#include "cluster/placement_policy.h"
 #include "cluster/status/spread_assessment.h"
 #include "roles/controller/controller.h"
 #include "roles/distributor/distributor.h"
@@ -122,6 +123,99 @@ TEST_P(AvailabilityZoneLoss, CommitsResumeOnThreeLogsAfterAFurtherMachineFailsTo
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, AvailabilityZoneLoss, testing::Range(0, 12));
+
+// The parameter is the seed.
+class AvailabilityZoneLink : public AvailabilityZones, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start_spread_cluster(make_options(9), GetParam());
+    name = cluster->get_machine(cluster->find_role(RoleKind::controller)).availability_zone;
+  }
+
+  ProcessList list_outside_processes() {
+    ProcessList processes = get_world().get_processes();
+    for (Process* node : list_members(name)) std::erase(processes, node);
+    return processes;
+  }
+
+  // Runs the world without a client, which could block for longer than `duration`.
+  void check_spread_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration && !HasFailure(); elapsed += 50ms) {
+      get_world().run_for(50ms);
+      const ClusterSnapshot snapshot = cluster->inspect();
+      if (!snapshot.view.has_value()) continue;
+      for (const LogGroup& group : snapshot.view->get_generation().log_groups) {
+        EXPECT_GT(list_availability_zones(list_nodes(group.replicas)).size(), 1);
+      }
+    }
+  }
+
+  void check_loss_is_tolerated() {
+    cut_power(list_members(name));
+    EXPECT_LT(run_transactions(5s), 5s);
+    check_acknowledged_commits();
+  }
+
+  std::string name;  // Of the disturbed availability zone, by default the controller's.
+};
+
+TEST_P(AvailabilityZoneLink, FlappingLeavesALogOutside) {
+  for (const Duration outage : {350ms, 550ms, 750ms}) {
+    get_network().isolate(list_members(name));
+    check_spread_for(outage);
+    get_network().heal();
+    check_spread_for(600ms);
+  }
+  check_loss_is_tolerated();
+}
+
+TEST_P(AvailabilityZoneLink, InboundBlockLeavesALogOutside) {
+  get_network().block_connections(list_outside_processes(), list_members(name));
+  check_spread_for(5s);
+  check_loss_is_tolerated();
+}
+
+TEST_P(AvailabilityZoneLink, InboundBlockKeepsCommitsAndCoordinators) {
+  get_network().block_connections(list_outside_processes(), list_members(name));
+  EXPECT_LT(run_transactions(40s), 5s);
+  check_loss_is_tolerated();
+}
+
+// The blocked nodes cannot register, but their coordinators vote.
+TEST_P(AvailabilityZoneLink, OutboundBlockKeepsCommitsAndCoordinators) {
+  const ProcessList coordinators = cluster->find_roles(RoleKind::coordinator);
+  get_network().block_connections(list_members(name), list_outside_processes());
+  EXPECT_LT(run_transactions(40s), 5s);
+  EXPECT_EQ(cluster->find_roles(RoleKind::coordinator), coordinators);
+  check_loss_is_tolerated();
+}
+
+TEST_P(AvailabilityZoneLink, PacketLossKeepsCommits) {
+  name = fmt::format("az{}", GetParam() % 3);
+  get_network().lose_packets(list_members(name), list_outside_processes(), 0.4);
+  EXPECT_LT(run_transactions(30s), 5s);
+  check_loss_is_tolerated();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AvailabilityZoneLink, testing::Range(0, 6));
+
+// The coordinators confirm that no log node is left elsewhere.
+TEST_F(AvailabilityZones, LogsShareOneAvailabilityZoneIfTheOtherLogNodesAreLost) {
+  ClusterOptions options = make_options(9);
+  options.machines.assign(9, {kStatelessOnly, kStorageOnly});
+  options.machines.resize(18, {kLogOnly});
+  start_spread_cluster(std::move(options));
+  for (size_t index = 9; index < 18; ++index) {
+    const Machine& machine = cluster->get_machines()[index];
+    if (machine.availability_zone == "az0") continue;
+    cut_power(machine.nodes);
+    EXPECT_LT(run_transactions(15s), 5s);
+  }
+  for (const Process* log : cluster->find_roles(RoleKind::log)) {
+    EXPECT_EQ(cluster->get_machine(*log).availability_zone, "az0");
+  }
+  check_acknowledged_commits();
+}
 
 TEST_F(AvailabilityZones, ShortOutageCopiesNothingAlthoughTheMachinesReturnOneByOne) {
   start_spread_cluster(make_options(15, 3));

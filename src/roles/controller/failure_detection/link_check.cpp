@@ -104,11 +104,9 @@ Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Durati
       }
     }
   }
-  std::set<std::string_view> silent_zones;
-  for (const NodeInfo& node : nodes) {
-    if (check.silent_nodes.contains(node.id)) silent_zones.insert(node.zone);
-  }
-  check.is_caller_suspect = silent_zones.size() > 1;
+  std::erase_if(nodes, [&](const NodeInfo& node) { return !check.silent_nodes.contains(node.id); });
+  check.silent_availability_zones = list_availability_zones(nodes);
+  check.is_caller_suspect = list_zones(nodes).size() > 1;
   check.blamed_nodes =
       check.silent_nodes.empty() ? assign_blame(check.broken_links, true) : check.silent_nodes;
   co_return check;

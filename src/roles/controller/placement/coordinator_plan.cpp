@@ -89,12 +89,18 @@ bool can_take_over(const std::vector<NodeInfo>& members, const NodeRegistry& reg
   return working_count >= std::min(members.size(), members.size() / 2 + 2);
 }
 
+// A member that cannot connect to the controller still votes.
+Duration get_failure_duration(const NodeInfo& member, const NodeRegistry& registry) {
+  return registry.is_cut_off_coordinator(member.id) ? Duration()
+                                                    : registry.get_unhealthy_duration(member.id);
+}
+
 bool may_return(const NodeInfo& member, const ClusterConfiguration& configuration,
                 const NodeRegistry& registry, const ControllerOptions& options) {
   const bool is_failing_now = !registry.is_alive(member.id) || registry.has_hung_disk(member.id);
   return !configuration.is_drained(member.id) &&
          (!is_failing_now ||
-          registry.get_unhealthy_duration(member.id) < options.coordinator_removal_timeout);
+          get_failure_duration(member, registry) < options.coordinator_removal_timeout);
 }
 
 // Fills the vacancies in `members` from `unsound_members`. A member that may yet return is better
@@ -157,7 +163,7 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
     member.address = registry.resolve_address(member);
     const bool is_sound =
         !configuration.is_drained(member.id) && !has_successor(member, registry) &&
-        registry.get_unhealthy_duration(member.id) < options.coordinator_replacement_timeout;
+        get_failure_duration(member, registry) < options.coordinator_replacement_timeout;
     if (!is_sound) {
       unsound_members.push_back(std::move(member));
     } else if (configuration.replica_count > 1 &&

@@ -11,7 +11,7 @@ namespace cirrus::controller {
 // is drained or has been unhealthy for coordinator_replacement_timeout gives way to such a node.
 // Without one it is removed only if it is drained, or still failing after
 // coordinator_removal_timeout, and replica_count members are left. A failing member stays if its
-// removal would leave an even number.
+// removal would leave an even number. One that is only cut off from the controller is sound.
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
                                         const ControllerOptions& options);
 

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "cluster/status/clock_comparison.h"
+#include "roles/controller/placement/spread_guard.h"
 
 namespace cirrus::controller {
 namespace {
@@ -103,6 +104,7 @@ Placement::Placement(const NodeRegistry& registry, const ClusterConfiguration& c
                        .has_just_failed = registry.has_just_failed(record),
                        .is_slow = registry.get_speeds().is_slow(id),
                        .is_avoided = registry.get_speeds().is_avoided(id),
+                       .is_usable_for_log = is_usable_for_log(registry, configuration, record),
                        .link_faults = registry.get_link_faults(record),
                        .penalty = registry.get_penalty(record),
                        .load = (record.report.capabilities.storage ? kStorageLoad : 0) +
@@ -125,6 +127,18 @@ std::vector<NodeId> Placement::list_wrong_clock_nodes() const {
     if (candidate.has_wrong_clock) nodes.push_back(id);
   }
   return nodes;
+}
+
+std::vector<Address> Placement::list_restricted_nodes() const {
+  std::vector<Address> addresses;
+  for (const auto& [id, candidate] : candidates_) {
+    const NodeRecord& record = *candidate.record;
+    if (compute_cost(RoleKind::log, candidate).unfitness > 0 || candidate.has_wrong_clock ||
+        candidate.is_avoided || record.has_lacked_log_space || record.report.lacks_metadata) {
+      addresses.push_back(record.report.node.address);
+    }
+  }
+  return addresses;
 }
 
 RoleCounts Placement::get_role_counts() const {
@@ -276,7 +290,23 @@ PlacementCost Placement::compute_cost(RoleKind kind, const Candidate& candidate)
   return cost;
 }
 
+// Whether `group` lacks only one replica, and that one must be in another availability zone.
+bool Placement::must_leave_availability_zone(NodeSpan group) const {
+  if (group.empty() || group.size() + 1 != configuration_.replica_count) return false;
+  const std::string& availability_zone = group.front().availability_zone;
+  if (availability_zone.empty() ||
+      count_colocated_members(group, group.front()) + 1 < group.size()) {
+    return false;
+  }
+  std::vector<NodeInfo> log_nodes;
+  for (const auto& [id, candidate] : candidates_) {
+    if (candidate.is_usable_for_log) log_nodes.push_back(candidate.record->report.node);
+  }
+  return must_spread_beyond(registry_, availability_zone, log_nodes);
+}
+
 const Placement::Candidate* Placement::find_best_candidate(RoleKind kind, NodeSpan group) const {
+  const bool must_spread = must_leave_availability_zone(group);
   const auto is_crowded = [kind](const Candidate& candidate) {
     return kind == RoleKind::log && candidate.log_count >= kCrowdedLogCount;
   };
@@ -305,7 +335,10 @@ const Placement::Candidate* Placement::find_best_candidate(RoleKind kind, NodeSp
         has_crowded_node && (is_crowded(candidate) || candidate.has_just_failed);
     // Every commit waits for a role of the generation, but only its clients for another proxy.
     const bool would_slow_commits = is_light_role(kind) && candidate.has_generation_role;
-    return std::tuple(would_block, candidate.link_faults, may_block, cost.unfitness,
+    // No suspicion outranks this, because the controller's own link may have caused them all.
+    const bool would_confine =
+        must_spread && (!candidate.is_usable_for_log || count_colocated_members(group, node) > 0);
+    return std::tuple(would_confine, would_block, candidate.link_faults, may_block, cost.unfitness,
                       colocated_count, is_last_resort, cost.penalty, would_delay, cost.contention,
                       would_slow_commits, rank_client_connections(kind, candidate.record->report),
                       candidate.is_slow, *candidate.zone_load, *candidate.zone_proxy_count);

@@ -80,6 +80,9 @@ class Placement {
 
   std::vector<NodeId> list_wrong_clock_nodes() const;
 
+  // The nodes that some role avoids for a reason other than a fault.
+  std::vector<Address> list_restricted_nodes() const;
+
   // Of the roles placed or added so far.
   const PlacementCost& get_cost() const { return cost_; }
   size_t get_role_count() const { return role_count_; }
@@ -95,6 +98,7 @@ class Placement {
     bool is_slow = false;
     bool is_avoided = false;  // See SpeedComparison.
     bool has_generation_role = false;
+    bool is_usable_for_log = false;  // See spread_guard.h.
     LinkFaults link_faults;
     uint32_t penalty = 0;
     uint32_t load = 0;
@@ -104,6 +108,7 @@ class Placement {
   };
 
   static PlacementCost compute_cost(RoleKind kind, const Candidate& candidate);
+  bool must_leave_availability_zone(NodeSpan group) const;
   const Candidate* find_best_candidate(RoleKind kind, NodeSpan group) const;
   std::string describe_retired_nodes(RoleKind kind) const;
   RoleInstance assign_role(RoleKind kind, const Candidate& candidate, Random& random);

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cluster/status/cluster_health.h"
+#include "roles/controller/placement/spread_guard.h"
 
 namespace cirrus::controller {
 namespace {
@@ -48,6 +49,12 @@ std::optional<std::string> describe_slow_node(const NodeRegistry& registry, cons
                        speeds.describe_times(times));
   }
   return std::nullopt;
+}
+
+size_t count_confined_groups(const std::vector<LogGroup>& groups) {
+  return std::ranges::count_if(groups, [](const LogGroup& group) {
+    return find_confining_availability_zone(group).has_value();
+  });
 }
 
 bool differs_from_configuration(const ClusterView& view) {
@@ -189,6 +196,10 @@ void PlacementReconciler::record_failed_nodes(const ClusterView* previous_view) 
   }
 }
 
+void PlacementReconciler::record_restricted_nodes(const ClusterView& view) {
+  initial_restricted_nodes_ = make_placement(view).list_restricted_nodes();
+}
+
 // A recovery interrupts the commits, and a node that has failed may fail again. Its return
 // therefore moves roles only if they lack CPU time where they are.
 bool PlacementReconciler::is_move_justified(const ClusterView& view, const Placement& current) {
@@ -209,8 +220,18 @@ bool PlacementReconciler::is_move_justified(const ClusterView& view, const Place
     if (!used_nodes.contains(node.id)) ++penalties[node.address];
   }
   as_at_start.raise_penalties(penalties);
-  return as_at_start.place_generation(random_).is_ok() &&
-         as_at_start.get_cost().contention < running.get_cost().contention;
+  const Result<GenerationRoles> roles = as_at_start.place_generation(random_);
+  if (!roles.is_ok() || as_at_start.get_cost().contention >= running.get_cost().contention) {
+    return false;
+  }
+  // The placement is greedy, and its ties depend on the running roles. So its cost varies even
+  // among the nodes that the last recovery could choose from.
+  return std::ranges::any_of(list_roles(roles->log_groups, roles->transaction_roles),
+                             [&](const PlacedRole& role) {
+                               const Address& address = role.instance.node.address;
+                               return !initial_penalties_.contains(address) ||
+                                      std::ranges::count(initial_restricted_nodes_, address) > 0;
+                             });
 }
 
 std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView& view) {
@@ -268,7 +289,9 @@ std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView
   const size_t skew = compute_log_skew(view.get_generation().log_groups);
   const size_t proposed_skew = compute_log_skew(proposed_roles->log_groups);
   const bool is_better_spread =
-      proposed_skew < skew && proposed.get_cost().unfitness <= current.get_cost().unfitness;
+      count_confined_groups(proposed_roles->log_groups) <
+          count_confined_groups(view.get_generation().log_groups) ||
+      (proposed_skew < skew && proposed.get_cost().unfitness <= current.get_cost().unfitness);
   const bool is_better = is_better_spread ||
                          (is_as_healthy && (is_resized || (is_less_busy && proposed_skew <= skew)));
   if (!is_better) {

@@ -25,6 +25,7 @@ class PlacementReconciler {
   // Call at the start of the generation. `previous_view` names nodes that a new controller has
   // never seen, and may be null.
   void record_failed_nodes(const ClusterView* previous_view);
+  void record_restricted_nodes(const ClusterView& view);
 
   // Returns why a new generation would be better than that of `view`.
   std::optional<Fault> find_recovery_reason(const ClusterView& view);
@@ -55,6 +56,7 @@ class PlacementReconciler {
   std::map<NodeId, std::set<NodeId>> accusers_;
   // Of each known node when the generation began. That of a dead or hung node is the highest.
   std::map<Address, uint32_t> initial_penalties_;
+  std::vector<Address> initial_restricted_nodes_;
   std::vector<NodeInfo> initial_avoided_nodes_;  // See SpeedComparison.
   std::optional<Duration> improvement_start_time_;
 };

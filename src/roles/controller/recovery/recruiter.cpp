@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/status/cluster_health.h"
 #include "roles/controller/failure_detection/link_check.h"
+#include "roles/controller/placement/spread_guard.h"
 #include "roles/controller/state_changes.h"
 #include "runtime/combinators.h"
 
@@ -48,6 +49,15 @@ const NodeReport* find_full_log_node(const NodeRegistry& registry,
   return nullptr;
 }
 
+// A node may restart with other labels between its placement and its recruitment.
+bool has_changed_node(const NodeRegistry& registry, const GenerationRoles& roles) {
+  return std::ranges::any_of(
+      list_roles(roles.log_groups, roles.transaction_roles), [&](const PlacedRole& role) {
+        const NodeRecord* record = registry.find_node(role.instance.node.id);
+        return record == nullptr || record->report.node != role.instance.node;
+      });
+}
+
 bool can_avoid_full_log_nodes(const ControllerContext& context) {
   const Result<GenerationRoles> roles =
       Placement(context.registry, context.store.get_state().configuration, context.node.id)
@@ -85,11 +95,15 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
   if (!check.has_value() && !lost_nodes.has_value()) co_return co_await select_roles(configuration);
   context_.registry.set_is_controller_cut_off(check && check->is_caller_cut_off);
   const std::set<NodeId>& blamed_nodes = check ? check->blamed_nodes : *lost_nodes;
+  if (blamed_nodes.empty() && has_changed_node(context_.registry, *roles)) {
+    CIRRUS_PROBE("a recruit changes its labels during the link check");
+    co_return co_await select_roles(configuration);
+  }
   if (blamed_nodes.empty()) co_return roles;
 
   CIRRUS_PROBE("recruits cannot reach each other");
   ++link_failure_count_;
-  for (const NodeId node : blamed_nodes) context_.registry.record_link_fault(node);
+  context_.registry.record_link_faults(blamed_nodes);
   co_return make_error(ErrorCode::unavailable, "node {} is cut off from other recruits",
                        context_.registry.describe_node(*blamed_nodes.begin()));
 }
@@ -154,9 +168,17 @@ Task<Result<GenerationRoles>> Recruiter::place_roles(const ClusterConfiguration&
   for (;;) {
     co_await wait_for_registrations();
     penalize_previous_controller(context_);
+    context_.registry.set_coordinators(context_.store.get_state().coordinators);
     Result<GenerationRoles> roles = Placement(context_.registry, configuration, context_.node.id)
                                         .place_generation(context_.runtime.get_random());
-    if (roles.is_ok()) co_return roles;
+    if (roles.is_ok()) {
+      const Status spread = co_await check_log_spread(context_, roles->log_groups);
+      if (spread.is_ok()) {
+        approved_log_groups_ = roles->log_groups;
+        co_return roles;
+      }
+      roles = spread.get_error();
+    }
     report_progress_(roles.get_error().message);
     // The next attempt begins with the request, which may undrain the missing nodes.
     if (context_.runtime.get_time() >= deadline || context_.store.has_request_for_recovery()) {
@@ -168,6 +190,8 @@ Task<Result<GenerationRoles>> Recruiter::place_roles(const ClusterConfiguration&
 
 Task<Status> Recruiter::start_roles(const GenerationLayout& layout,
                                     const std::vector<TailSource>& tail_sources) {
+  CIRRUS_ASSERT(layout.generation.log_groups == approved_log_groups_,
+                "the spread of the logs of generation {} is unchecked", layout.generation.id);
   NodeRegistry& registry = context_.registry;
   const auto has_hung_disk = [&](const Recruit& recruit) {
     return recruit.role.kind == RoleKind::log &&

@@ -19,6 +19,7 @@ class Recruiter {
   Task<Result<GenerationRoles>> select_roles(ClusterConfiguration configuration);
 
   // Returns once every role runs, and every log has made its tail and start record durable.
+  // Requires: `layout` has the logs of the last select_roles().
   Task<Status> start_roles(const GenerationLayout& layout,
                            const std::vector<TailSource>& tail_sources);
 
@@ -44,6 +45,7 @@ class Recruiter {
   ControllerContext context_;
   ProgressCallback report_progress_;
   std::vector<GenerationId> abandoned_generations_;
+  std::vector<LogGroup> approved_log_groups_;  // By the last check_log_spread().
   uint32_t link_failure_count_ = 0;
   uint32_t timeout_count_ = 0;
 };

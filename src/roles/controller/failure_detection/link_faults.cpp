@@ -1,0 +1,71 @@
+#include "roles/controller/failure_detection/link_faults.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/probe.h"
+
+namespace cirrus::controller {
+namespace {
+
+constexpr Duration kLinkFaultDuration = 10s;
+// Only a new generation shows whether a lossy link has recovered, so each repetition within this
+// time doubles the duration of a suspicion, up to this time.
+constexpr Duration kMaxSuspicionDuration = 60s;
+constexpr size_t kMinFaultyZoneCount = 2;
+
+}  // namespace
+
+void LinkFaultHistory::record_fault(const NodeInfo& node, Duration now) {
+  const LinkFaults faults = get_zone_faults(node.zone, now);
+  // One observation may blame several nodes of a zone.
+  if (faults.count > 0 && faults.last_time == now) return;
+  zones_[node.zone] = {{now, faults.count + 1}, node.availability_zone};
+
+  if (node.availability_zone.empty()) return;
+  const bool is_repeated = suspicion_.availability_zone == node.availability_zone &&
+                           now < suspicion_.expiry + kMaxSuspicionDuration;
+  if (!is_repeated) {
+    if (!has_most_faulty_zones(node.availability_zone, now)) return;
+    CIRRUS_PROBE("the controller suspects the link of an availability zone");
+    suspicion_ = {node.availability_zone};
+  } else if (now >= suspicion_.expiry) {
+    if (!has_most_faulty_zones(node.availability_zone, now)) return;
+    ++suspicion_.repetition_count;
+  }
+  suspicion_.last_time = now;
+  suspicion_.expiry =
+      now + apply_backoff(kLinkFaultDuration, suspicion_.repetition_count, kMaxSuspicionDuration);
+}
+
+LinkFaults LinkFaultHistory::get_faults(const NodeInfo& node, Duration now) const {
+  const LinkFaults faults = get_zone_faults(node.zone, now);
+  if (!is_in_suspect_availability_zone(node, now)) return faults;
+  return {suspicion_.last_time, faults.count + 1};
+}
+
+bool LinkFaultHistory::is_in_suspect_availability_zone(const NodeInfo& node, Duration now) const {
+  return now < suspicion_.expiry && node.availability_zone == suspicion_.availability_zone;
+}
+
+LinkFaults LinkFaultHistory::get_zone_faults(const std::string& zone, Duration now) const {
+  const auto entry = zones_.find(zone);
+  const bool is_recent =
+      entry != zones_.end() && now - entry->second.faults.last_time < kLinkFaultDuration;
+  return is_recent ? entry->second.faults : LinkFaults();
+}
+
+bool LinkFaultHistory::has_most_faulty_zones(const std::string& availability_zone,
+                                             Duration now) const {
+  std::map<std::string_view, size_t> zone_counts;
+  for (const auto& [zone, entry] : zones_) {
+    if (get_zone_faults(zone, now).count > 0) ++zone_counts[entry.availability_zone];
+  }
+  const size_t own_count = zone_counts[availability_zone];
+  return own_count >= kMinFaultyZoneCount &&
+         std::ranges::all_of(zone_counts, [&](const auto& entry) {
+           return entry.first == availability_zone || entry.second < own_count;
+         });
+}
+
+}  // namespace cirrus::controller
