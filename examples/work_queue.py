@@ -40,7 +40,10 @@ class WorkQueue:
         if should_wait:
             tr[b"\xff\xff/transaction/claim_wait_ms"] = b"%d" % WAIT_MILLISECONDS
         end_key = self._make_key(WAIT_MILLISECONDS - 1)
-        for key, item in tr.snapshot.get_range(self._items.key(), end_key, limit=1):
+        rows = list(tr.snapshot.get_range(self._items.key(), end_key, limit=1))
+        tr[b"\xff\xff/transaction/skip_claimed"] = b"0"
+        tr[b"\xff\xff/transaction/claim_wait_ms"] = b"0"
+        for key, item in rows:
             receipt = self._make_key(self._hidden_milliseconds)
             del tr[key]
             tr[receipt] = item

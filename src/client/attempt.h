@@ -142,7 +142,10 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
 
   // Makes later snapshot range reads skip claimed rows, or ends that. The claims stay until the
   // attempt ends.
-  void set_skip_claimed(bool is_enabled) { is_skipping_claimed_ = is_enabled; }
+  void set_skip_claimed(bool is_enabled) {
+    is_skipping_claimed_ = is_enabled;
+    if (!is_enabled && claims_ != nullptr) claims_->reset_queue_range();
+  }
   bool is_skipping_claimed() const { return is_skipping_claimed_; }
   Claims& get_claims();
 

@@ -211,9 +211,8 @@ Task<Result<RangeResult>> Transaction::get_range(KeySelector begin, KeySelector 
   return run_read<RangeResult>(
       std::move(range_status),
       [this, begin = std::move(begin), end = std::move(end), options](Attempt& attempt) mutable {
-        const auto read = attempt.is_skipping_claimed() && options.isolation == Isolation::snapshot
-                              ? client::read_unclaimed_range
-                              : client::read_selected_range;
+        const auto read = client::is_claiming_read(attempt, options) ? client::read_unclaimed_range
+                                                                     : client::read_selected_range;
         return read(attempt, std::move(begin), std::move(end), options,
                     get_visible_writes(options.isolation));
       });

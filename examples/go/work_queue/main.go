@@ -63,6 +63,7 @@ func (q WorkQueue) receiveItem(tr fdb.Transaction) (any, error) {
 		strconv.AppendInt(nil, waitDuration.Milliseconds(), 10))
 	keys := fdb.KeyRange{Begin: q.Items, End: q.makeKey(waitDuration - time.Millisecond)}
 	rows, err := tr.Snapshot().GetRange(keys, fdb.RangeOptions{Limit: 1}).GetSliceWithError()
+	tr.Set(fdb.Key("\xff\xff/transaction/skip_claimed"), []byte("0"))
 	if err != nil || len(rows) == 0 {
 		return nil, err
 	}

@@ -133,6 +133,7 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
   const Claims& claims = attempt.get_claims();
   // An attempt with claims has work to do, and delays other consumers while it waits.
   const bool has_claims = !claims.get_keys().empty();
+  const bool has_claims_in_range = claims.has_key_in_range(range);
   const bool has_own_writes = writes != nullptr && writes->intersects(range.begin, range.end);
   std::optional<Duration> wait;
   if (!has_claims && !has_own_writes) {
@@ -160,7 +161,10 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
   Result<KeyValueList> rows = co_await read_keys(attempt, keys, writes);
   CIRRUS_CO_RETURN_IF_ERROR(rows);
   if (!rows->empty()) co_return RangeResult{*std::move(rows), !is_limited.is_ok() || *is_limited};
-  if (has_claims && is_limited.is_ok() && keys.empty()) co_return RangeResult{};
+  if (has_claims_in_range && is_limited.is_ok() && keys.empty() &&
+      !(has_own_writes && writes->may_add_row(range.begin, range.end))) {
+    co_return RangeResult{};
+  }
 
   // Only a read at the read version can show that the range is empty. It also reports any error.
   CIRRUS_PROBE("a read with skip_claimed continues without a claim");
@@ -172,18 +176,21 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
 Task<Result<RangeResult>> read_unclaimed_range(Attempt& attempt, KeySelector begin, KeySelector end,
                                                RangeOptions options, WriteSnapshot writes) {
   const BytesView readable_end = attempt.get_readable_end();
+  KeyRange range{get_base_key(begin, readable_end), get_base_key(end, readable_end)};
   Task<Result<RangeResult>> read =
-      begin.offset == 1 && end.offset == 1
-          ? claim_and_read_rows(
-                attempt, {get_base_key(begin, readable_end), get_base_key(end, readable_end)},
-                options, writes)
+      attempt.get_claims().admit_range(range) && begin.offset == 1 && end.offset == 1
+          ? claim_and_read_rows(attempt, std::move(range), options, writes)
           : read_selected_range(attempt, begin, end, options, writes);
   Result<RangeResult> result = co_await read;
   CIRRUS_CO_RETURN_IF_ERROR(result);
-  for (const KeyValueView& row : result->rows) {
+  add_row_conflicts(attempt, result->rows, writes);
+  co_return result;
+}
+
+void add_row_conflicts(Attempt& attempt, const KeyValueList& rows, const WriteSnapshot& writes) {
+  for (const KeyValueView& row : rows) {
     attempt.get_writes().add_read_conflict(row.key, get_key_after(row.key), writes.get());
   }
-  co_return result;
 }
 
 }  // namespace cirrus::client

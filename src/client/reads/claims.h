@@ -17,6 +17,19 @@ class Claims {
   void set_empty_wait(Duration empty_wait) { empty_wait_ = empty_wait; }
 
   const std::set<Bytes>& get_keys() const { return keys_; }
+  bool has_key_in_range(const KeyRange& range) const {
+    const auto key = keys_.lower_bound(range.begin);
+    return key != keys_.end() && *key < range.end;
+  }
+
+  // Returns whether a read of `range` may skip rows. Only the first range since
+  // reset_queue_range() and its parts may, because other reads may be those of a library that
+  // relies on seeing every row.
+  bool admit_range(const KeyRange& range) {
+    if (!queue_range_.has_value()) queue_range_ = range;
+    return queue_range_->begin <= range.begin && range.end <= queue_range_->end;
+  }
+  void reset_queue_range() { queue_range_.reset(); }
 
   void add_claim(rpc::Endpoint replica, uint64_t claim_id, rpc::Stream<ClaimResult> stream,
                  const std::vector<Bytes>& keys) {
@@ -45,6 +58,7 @@ class Claims {
   Duration empty_wait_{};
   std::vector<Claim> claims_;
   std::set<Bytes> keys_;
+  std::optional<KeyRange> queue_range_;
 };
 
 }  // namespace cirrus::client

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 
+#include "client/reads/claimed_reads.h"
 #include "client/reads/tuple.h"
 #include "runtime/combinators.h"
 
@@ -113,8 +114,10 @@ Task<Result<MappedRangeResult>> read_mapped_range(Attempt& attempt, KeySelector 
                                                   RangeOptions options, WriteSnapshot writes) {
   const Result<Mapper> parsed_mapper = Mapper::parse(mapper);
   CIRRUS_CO_RETURN_IF_ERROR(parsed_mapper);
+  const bool is_claiming = is_claiming_read(attempt, options);
+  const auto read_index = is_claiming ? read_unclaimed_range : read_selected_range;
   const Result<RangeResult> index =
-      co_await read_selected_range(attempt, std::move(begin), std::move(end), options, writes);
+      co_await read_index(attempt, std::move(begin), std::move(end), options, writes);
   CIRRUS_CO_RETURN_IF_ERROR(index);
   MappedRangeResult result{.has_more = index->has_more};
   // The lookups refer to its elements.
@@ -133,6 +136,7 @@ Task<Result<MappedRangeResult>> read_mapped_range(Attempt& attempt, KeySelector 
     for (const Status& status : statuses) CIRRUS_CO_RETURN_IF_ERROR(status);
     for (size_t position = first_index; position < result.rows.size(); ++position) {
       const MappedRow& mapped = result.rows[position];
+      if (is_claiming) add_row_conflicts(attempt, mapped.mapped_rows, writes);
       byte_count += mapped.key.size() + mapped.value.size() + mapped.mapped_rows.get_byte_size();
     }
     if (options.byte_limit != 0 && byte_count >= options.byte_limit) break;

@@ -71,6 +71,14 @@ bool WriteIndex::intersects(BytesView begin, BytesView end) const {
          unreadable_.intersects(begin, end);
 }
 
+bool WriteIndex::may_add_row(BytesView begin, BytesView end) const {
+  for (const KeyWrites::Entry* write = key_writes_.find_first_from(begin);
+       write != nullptr && write->key < end; write = key_writes_.find_first_after(write->key)) {
+    if (!write->value.is_independent || write->value.value.has_value()) return true;
+  }
+  return false;
+}
+
 void WriteIndex::append_dependent_ranges(BytesView begin, BytesView end,
                                          KeyRangeList& ranges) const {
   while (begin < end) {

@@ -37,6 +37,8 @@ class WriteIndex {
   Status check_readable(BytesView begin, BytesView end) const;
 
   bool intersects(BytesView begin, BytesView end) const;
+  // Whether a key in [begin, end) has a write other than a clear.
+  bool may_add_row(BytesView begin, BytesView end) const;
 
   // A key write takes precedence over a cleared range.
   const KeyWrites& get_key_writes() const { return key_writes_; }

@@ -133,6 +133,67 @@ TEST_F(Claims, OtherReadsIgnoreClaims) {
   EXPECT_EQ(cluster_.run(other_.get_range({"q/", "q0"}))->rows.size(), 2);
 }
 
+// As a library does that reads a counter with a snapshot read.
+Task<Result<RangeResult>> read_counters(Transaction& transaction) {
+  return transaction.get_range({"c/", "c0"}, {1, 0, true, Isolation::snapshot});
+}
+
+TEST_F(Claims, AReadOutsideTheFirstRangeSkipsNothingAndConflicts) {
+  push_items("ab");
+  ASSERT_EQ(get_outcome_name(cluster_.set_value("c/1", "")), "ok");
+  EXPECT_EQ(read(transaction_), "a");
+  EXPECT_EQ(read(other_), "b");
+  for (Transaction* transaction : {&transaction_, &other_}) {
+    EXPECT_EQ(cluster_.run(read_counters(*transaction))->rows.size(), 1);
+    auto all_rows = transaction->get_range({"q/", "r"}, {.isolation = Isolation::snapshot});
+    EXPECT_EQ(cluster_.run(std::move(all_rows))->rows.size(), 2);
+    transaction->clear("c/1");
+  }
+  EXPECT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  EXPECT_EQ(run_to_outcome(other_.commit()), "not_committed");
+}
+
+TEST_F(Claims, EndingTheOptionPermitsAnotherQueue) {
+  push_items("ab");
+  for (const char* key : {"c/1", "c/2"})
+    ASSERT_EQ(get_outcome_name(cluster_.set_value(key, "")), "ok");
+  std::vector<Bytes> keys;
+  for (Transaction* transaction : {&transaction_, &other_}) {
+    EXPECT_NE(read(*transaction), "");
+    transaction->set_skip_claimed(false);
+    transaction->set_skip_claimed(true);
+    const Result<RangeResult> result = cluster_.run(read_counters(*transaction));
+    for (const KeyValueView& row : result->rows) keys.emplace_back(row.key);
+  }
+  EXPECT_EQ(keys, (std::vector<Bytes>{"c/2", "c/1"}));
+}
+
+TEST_F(Claims, ARangeWithAnInsertedRowIsNotEmpty) {
+  push_items("a");
+  EXPECT_EQ(read(transaction_), "a");
+  transaction_.clear("q/a");
+  transaction_.apply_atomic(MutationType::add, "q/b", "\x01");
+  EXPECT_EQ(read(transaction_), "b");
+}
+
+TEST_F(Claims, MappedReadsClaimTheirIndexRowsAndConflictOnTheirRecords) {
+  push_items("ab");
+  const Bytes record_key("\x01record\x00", 8);  // A tuple, and thus a constant mapper.
+  ASSERT_EQ(get_outcome_name(cluster_.set_value(record_key, "")), "ok");
+  Bytes keys;
+  for (Transaction* transaction : {&transaction_, &other_}) {
+    transaction->set_skip_claimed(true);
+    const Result<MappedRangeResult> result = cluster_.run(transaction->get_mapped_range(
+        KeySelector{"q/"}, KeySelector{"q0"}, record_key, {1, 0, false, Isolation::snapshot}));
+    ASSERT_EQ(result->rows.size(), 1);
+    keys += result->rows.front().key;
+    transaction->clear(record_key);
+  }
+  EXPECT_EQ(keys, "q/aq/b");
+  EXPECT_EQ(run_to_outcome(transaction_.commit()), "ok");
+  EXPECT_EQ(run_to_outcome(other_.commit()), "not_committed");
+}
+
 TEST_F(Claims, TheResolverDecidesAfterALapse) {
   push_items("a");
   EXPECT_EQ(read(transaction_), "a");
