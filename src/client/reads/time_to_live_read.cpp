@@ -11,6 +11,21 @@ struct KeyState {
   std::optional<Duration> time_to_live;
 };
 
+bool writes_key(const MutationView& mutation, BytesView key) {
+  return mutation.type == MutationType::clear_range
+             ? mutation.key <= key && key < mutation.value
+             : mutation.key == key && mutation.type != MutationType::set_versionstamped_key;
+}
+
+// KeyWrite::is_independent does not tell, because it also holds once a read has cached the result
+// of atomic operations, which keep the stored deadline.
+bool replaces_deadline(const CommitRequest& request, BytesView key) {
+  for (const MutationView& mutation : request.mutations) {
+    if (writes_key(mutation, key) && !is_atomic_operation(mutation.type)) return true;
+  }
+  return false;
+}
+
 // Applies the first `mutation_count` mutations of `request` to the `state` of `key`.
 void apply_own_writes(const CommitRequest& request, size_t mutation_count, BytesView key,
                       KeyState& state) {
@@ -19,10 +34,7 @@ void apply_own_writes(const CommitRequest& request, size_t mutation_count, Bytes
     if (mutation_count-- == 0) return;
     const Duration time_to_live =
         is_set(mutation.type) ? expiries.take_next_expiry().time_to_live : 0s;
-    const bool is_written = mutation.type == MutationType::clear_range
-                                ? mutation.key <= key && key < mutation.value
-                                : mutation.key == key;
-    if (!is_written || mutation.type == MutationType::set_versionstamped_key) continue;
+    if (!writes_key(mutation, key)) continue;
     if (is_set(mutation.type)) {
       state = {Bytes(mutation.value),
                time_to_live == 0s ? std::nullopt : std::optional(time_to_live)};
@@ -52,18 +64,17 @@ Task<Result<std::optional<Duration>>> read_time_to_live(Attempt& attempt, Bytes 
   CIRRUS_CO_RETURN_IF_ERROR(write);
   if (key.size() > kMaxKeyBytes) co_return std::nullopt;
   const CommitRequest& request = attempt.get_writes().get_request();
-  const bool has_operations = !write->operations.empty();
-  const size_t mutation_count =
-      write->is_independent || has_operations ? request.mutations.size() : 0;
+  const bool has_writes = write->is_independent || !write->operations.empty();
+  const size_t mutation_count = has_writes ? request.mutations.size() : 0;
   KeyState state;
-  if (!write->is_independent) {
+  if (!has_writes || !replaces_deadline(request, key)) {
     const Result<GetTimeToLiveReply> reply = co_await read_stored_time_to_live(attempt, key);
     CIRRUS_CO_RETURN_IF_ERROR(reply);
     if (isolation == Isolation::serializable) attempt.get_writes().add_read_conflict(key);
     state.time_to_live = reply->time_to_live;
   }
   // The value decides whether a compare_and_clear removes the deadline.
-  if (has_operations && state.time_to_live.has_value()) {
+  if (has_writes && state.time_to_live.has_value()) {
     Result<std::optional<Bytes>> value =
         co_await read_value(attempt, key, KeyWrite{}, Isolation::snapshot);
     CIRRUS_CO_RETURN_IF_ERROR(value);

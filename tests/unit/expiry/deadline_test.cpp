@@ -54,6 +54,19 @@ TEST_F(Deadline, APlainSetRemovesItAndAnAtomicOperationKeepsIt) {
   EXPECT_FALSE(has_key("appended"));
 }
 
+TEST_F(Deadline, AReadAfterAnAtomicOperationDoesNotHideIt) {
+  for (const char* key : {"added", "compared"}) set_expiring(key, 1h, "\x01");
+  transaction_.apply_atomic(MutationType::add, "added", "\x02");
+  transaction_.apply_atomic(MutationType::compare_and_clear, "compared", "\x01");
+  EXPECT_EQ(*cluster_.run(transaction_.get("added")), "\x03");
+  EXPECT_EQ(*cluster_.run(transaction_.get("compared")), std::nullopt);
+  transaction_.apply_atomic(MutationType::add, "compared", "\x02");
+  EXPECT_GT(*cluster_.run(transaction_.get_time_to_live("added")), 59min);
+  EXPECT_EQ(*cluster_.run(transaction_.get_time_to_live("compared")), std::nullopt);
+  transaction_.apply_atomic(MutationType::compare_and_clear, "added", "\x03");
+  EXPECT_EQ(*cluster_.run(transaction_.get_time_to_live("added")), std::nullopt);
+}
+
 TEST_F(Deadline, ItAppliesToTheLaterSetsOfTheAttempt) {
   set_expiring("stored", 1h);
   set_expiring("compared", 1h);
