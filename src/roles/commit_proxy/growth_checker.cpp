@@ -1,8 +1,8 @@
 #include "roles/commit_proxy/growth_checker.h"
 
 #include "base/probe.h"
+#include "cluster/read_version_call.h"
 #include "cluster/replica_read.h"
-#include "protocol/sequencer_messages.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::commit_proxy {
@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxRunningCheckCount = 64;
 constexpr size_t kParallelReadCount = 4;
 constexpr int64_t kMaxReadBytes = 64 * kKibibyte;
+
+constexpr Duration kReadVersionTimeout = 1s;
 
 // A transaction without reads has no read version that could be at fault.
 Error convert_read_error(const Error& error, const CommitRequest& request) {
@@ -26,13 +28,11 @@ Error convert_read_error(const Error& error, const CommitRequest& request) {
 
 }  // namespace
 
-GrowthChecker::GrowthChecker(rpc::Transport& transport, const Metadata& metadata,
-                             rpc::Endpoint sequencer, Consumer consume)
-    : transport_(transport),
+GrowthChecker::GrowthChecker(RoleContext context, const Metadata& metadata, Consumer consume)
+    : context_(context),
       metadata_(metadata),
-      sequencer_(std::move(sequencer)),
       consume_(std::move(consume)),
-      tasks_(transport.get_runtime().get_scheduler()) {}
+      tasks_(context.runtime.get_scheduler()) {}
 
 void GrowthChecker::add_transaction(TransactionPointer transaction) {
   const bool may_need_check =
@@ -67,10 +67,10 @@ Task<Status> GrowthChecker::measure_growth(Transaction& transaction) {
                       .is_known_committed = is_blind_write,
                       .is_internal = true};
   if (is_blind_write) {
-    const Result<CommittedVersionReply> reply =
-        co_await transport_.call(sequencer_, CommittedVersionRequest{});
-    CIRRUS_CO_RETURN_IF_ERROR(reply);
-    context.version = reply->committed_version;
+    // The sequencer's committed version can precede an acknowledged commit.
+    const Result<Version> version = co_await fetch_read_version(context_, kReadVersionTimeout);
+    CIRRUS_CO_RETURN_IF_ERROR(version);
+    context.version = *version;
   }
   GrowthBound bound(request.mutations);
   for (Result<bool> has_read = true; *has_read;) {
@@ -106,7 +106,7 @@ Task<Result<bool>> GrowthChecker::read_next_rows(GrowthBound& bound, ReadContext
     std::vector<rpc::Endpoint> replicas = metadata_.get_ready_replicas(shard.value.owner);
     if (replicas.empty()) continue;
     reads.emplace_back(*std::move(read), request.range.end);
-    calls.push_back(read_any_replica(transport_, std::move(replicas), std::move(request)));
+    calls.push_back(read_any_replica(context_.transport, std::move(replicas), std::move(request)));
   }
   const std::vector<Result<GetRangeReply>> replies = co_await run_all(std::move(calls));
   for (size_t index = 0; index < replies.size(); ++index) {

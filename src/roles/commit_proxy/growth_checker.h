@@ -16,8 +16,7 @@ class GrowthChecker {
   using Consumer = std::function<void(TransactionPointer)>;
 
   // `metadata` must outlive this object.
-  GrowthChecker(rpc::Transport& transport, const Metadata& metadata, rpc::Endpoint sequencer,
-                Consumer consume);
+  GrowthChecker(RoleContext context, const Metadata& metadata, Consumer consume);
 
   void add_transaction(TransactionPointer transaction);
 
@@ -27,9 +26,8 @@ class GrowthChecker {
   // Returns whether it has read anything.
   Task<Result<bool>> read_next_rows(GrowthBound& bound, ReadContext context);
 
-  rpc::Transport& transport_;
+  RoleContext context_;
   const Metadata& metadata_;
-  rpc::Endpoint sequencer_;
   Consumer consume_;
   HashMap<TenantId, size_t> running_check_counts_;
   TaskGroup tasks_;

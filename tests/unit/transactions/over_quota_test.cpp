@@ -10,7 +10,8 @@ class OverQuota : public TransactionFixture {
   static constexpr int kItemCount = 100;
   static constexpr size_t kItemBytes = 20'000;
 
-  OverQuota() : TransactionFixture({.configuration = {.commit_proxy_count = 1}}) {
+  explicit OverQuota(ClusterConfiguration configuration = {.commit_proxy_count = 1})
+      : TransactionFixture({.configuration = configuration}) {
     for (int index = 0; index < kItemCount; ++index) transaction_.set(make_item_key(index), item_);
     EXPECT_EQ(commit_writes(), "ok");
     EXPECT_EQ(run_to_outcome(database_.set_tenant_quota("default", {.storage_bytes = 100'000})),
@@ -56,6 +57,22 @@ TEST_F(OverQuota, OverwritesOfEqualSizeAreUnlimited) {
   for (int index = 0; index < 50; ++index) {
     transaction_.set(make_item_key(0), item_);
     ASSERT_EQ(commit_writes(), "ok");
+  }
+}
+
+// With one log group, proxies acknowledge a version before the sequencer knows that it committed.
+class OverQuotaWithTwoProxies : public OverQuota {
+ protected:
+  OverQuotaWithTwoProxies() : OverQuota({.commit_proxy_count = 2, .log_group_count = 1}) {}
+};
+
+TEST_F(OverQuotaWithTwoProxies, BlindWriteCountsTheRowOfThePreviousCommit) {
+  Bytes key = make_item_key(0);
+  for (int index = 0; index < 300; ++index) {
+    transaction_.clear(key);
+    key = fmt::format("moved/{:03}", index);
+    transaction_.set(key, item_);
+    ASSERT_EQ(commit_writes(), "ok") << index;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "roles/storage/expiry/expiry_sweeper.h"
 
 #include "base/probe.h"
+#include "cluster/read_version_call.h"
 #include "protocol/expiry_conflicts.h"
 
 namespace cirrus::storage {
@@ -173,15 +174,9 @@ void ExpirySweeper::return_range(const KeyRange& range) {
 Task<Result<Version>> ExpirySweeper::obtain_read_version() {
   const Version min_version =
       std::max(state_.versions.get_last_started(), state_.shards.get_change_version(kNever));
-  const std::shared_ptr<const ClusterView> view = state_.context.views.get();
-  const std::vector<RoleInstance>& proxies = view->read_version_proxies;
-  if (proxies.empty()) co_return Error{ErrorCode::unavailable, "no read version proxy runs"};
-  const RoleInstance& proxy = proxies[state_.get_runtime().get_random().draw_below(proxies.size())];
-  auto call = state_.context.transport.call(proxy.get_endpoint(),
-                                            ReadVersionRequest{.transaction_count = 0});
-  const Result<ReadVersionReply> reply = co_await call.get_result(kRequestTimeout);
-  CIRRUS_CO_RETURN_IF_ERROR(reply);
-  const ReadPoint point{std::max(min_version, reply->version), reply->version >= min_version};
+  const Result<Version> version = co_await fetch_read_version(state_.context, kRequestTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+  const ReadPoint point{std::max(min_version, *version), *version >= min_version};
   const Status status = co_await reader_.wait_for_version(point);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return point.version;
