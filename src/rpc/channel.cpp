@@ -90,6 +90,7 @@ void Channel::discard_buffers() {
 
 Task<Result<Hello>> Channel::exchange_hellos(Connection& connection, Hello own_hello) {
   own_hello.cluster_id = options_.cluster_id;
+  own_hello.newest_wire_version = options_.newest_wire_version;
   const Bytes own_frame = encode_hello_frame(own_hello);
   const Status sent = co_await write_all(connection, own_frame);
   CIRRUS_CO_RETURN_IF_ERROR(sent);

@@ -95,6 +95,8 @@ struct TransportOptions {
 
   // Encoded fields to append to every struct that is sent, which imitates a later software version.
   Bytes extra_fields;
+  // What the hellos announce. A lower number imitates an earlier software version.
+  uint32_t newest_wire_version = kNewestWireVersion;
 
   // If set, called once for each channel.
   std::function<std::unique_ptr<FrameObserver>()> make_frame_observer;

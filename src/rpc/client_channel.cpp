@@ -118,6 +118,7 @@ Task<> ClientChannel::connect_and_transfer(Address address, PeerConnection& peer
       co_return close(compatible.get_error());
     }
   }
+  server_wire_version_ = hello->newest_wire_version;
   server_restore_id_ = hello->restore_id;
   if (is_server_of_other_restore()) {
     // The server refuses requests only if `own_hello` has the current id.

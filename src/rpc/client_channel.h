@@ -62,6 +62,9 @@ class ClientChannel final : public Channel {
   // Empty before the handshake, without TLS, and within one process.
   const std::optional<Credential>& get_server_credential() const { return server_credential_; }
 
+  // Requires: the connection is established.
+  uint32_t get_server_wire_version() const { return server_wire_version_; }
+
   std::optional<uint64_t> get_server_restore_id() const { return server_restore_id_; }
   bool is_server_of_other_restore() const {
     return !is_closed() && restore_.excludes(server_restore_id_);
@@ -90,6 +93,7 @@ class ClientChannel final : public Channel {
   bool is_node_;
   RestoreBinding& restore_;
   std::optional<uint64_t> server_restore_id_;
+  uint32_t server_wire_version_ = kNewestWireVersion;
   HashMap<uint32_t, PendingCall*> calls_;
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;

@@ -29,6 +29,7 @@ class ReplyHandle {
 
   const Principal& get_principal() const { return channel_->get_principal(); }
   std::optional<CredentialId> get_credential_id() const { return channel_->get_credential_id(); }
+  uint32_t get_caller_wire_version() const { return channel_->get_peer_wire_version(); }
   std::string describe_caller() const { return channel_->describe_peer(); }
   uint64_t get_connection_id() const { return channel_->get_connection_id(); }
 

@@ -62,6 +62,7 @@ class ServerChannel final : public Channel {
       : Channel(runtime, options), services_(services), limiter_(limiter) {}
 
   const Principal& get_principal() const { return principal_; }
+  uint32_t get_peer_wire_version() const { return peer_wire_version_; }
   std::optional<CredentialId> get_credential_id() const { return credential_id_; }
 
   // The peer's address, and the id and the scope of its credential.

@@ -85,6 +85,11 @@ ConnectionState Transport::get_connection_state(const Address& address) const {
                                          : entry->second->get_state();
 }
 
+std::optional<uint32_t> Transport::find_server_wire_version(const Address& address) const {
+  if (get_connection_state(address) != ConnectionState::established) return std::nullopt;
+  return client_channels_.at(address)->get_server_wire_version();
+}
+
 std::optional<Credential> Transport::find_server_credential(const Address& address) const {
   const auto entry = client_channels_.find(address);
   return entry == client_channels_.end() ? std::nullopt : entry->second->get_server_credential();

@@ -94,6 +94,9 @@ class Transport {
 
   ConnectionState get_connection_state(const Address& address) const;
 
+  // Returns the newest wire version of the server, if a connection to `address` is established.
+  std::optional<uint32_t> find_server_wire_version(const Address& address) const;
+
   // Returns the credential that the server has presented on the current connection to `address`.
   std::optional<Credential> find_server_credential(const Address& address) const;
 

@@ -87,6 +87,21 @@ Task<> ProxyCaller::check_connection(size_t index) {
   checked_services_.insert(instance.service);
 }
 
+Task<std::optional<uint32_t>> ProxyCaller::fetch_wire_version(size_t index) {
+  const rpc::Endpoint instance = get_instances()[index];
+  if (transport_.get_connection_state(instance.address) != rpc::ConnectionState::established) {
+    auto ping = transport_.call({instance.address, kLinkService}, PingRequest{});
+    if (!co_await ping.wait(options_.view_check_delay)) {
+      co_await race(wait_for_reply(ping), wait_until_unlisted(instance.service));
+    }
+    if (transport_.get_connection_state(instance.address) != rpc::ConnectionState::established) {
+      record_failure(instance.service, {ErrorCode::request_not_sent, {}});
+    }
+  }
+  if (find_instance(instance.service) != index) co_return std::nullopt;
+  co_return transport_.find_server_wire_version(instance.address);
+}
+
 Task<std::optional<ProxyCaller::Reservation>> ProxyCaller::reserve_memory(
     rpc::ReserveMemoryRequest request) {
   const std::optional<size_t> index = choose_instance();

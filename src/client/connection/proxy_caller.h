@@ -37,6 +37,11 @@ class ProxyCaller {
   bool is_connection_checked(size_t index) const;
   Task<> check_connection(size_t index);
 
+  // Returns the wire version of the node of instance `index`, to which it connects if needed. A
+  // request that is sent without suspending afterwards uses the same connection. Returns nothing
+  // if the node is unreachable, or `index` now names another instance.
+  Task<std::optional<uint32_t>> fetch_wire_version(size_t index);
+
   // Memory for a large request on the node of one instance. Destruction releases it.
   struct Reservation {
     rpc::ServiceId service = 0;

@@ -16,6 +16,12 @@ bool should_resend(ErrorCode code) {
          code == ErrorCode::unavailable || code == ErrorCode::tenant_locked;
 }
 
+// A proxy of an earlier wire version would skip these fields, and acknowledge the commit.
+constexpr uint32_t kExtendedCommitWireVersion = 3;
+bool has_extended_fields(const CommitRequest& request) {
+  return !request.expiry_spans.empty() || request.is_first_in_batch;
+}
+
 size_t get_byte_size(const CommitRequest& request) {
   return request.read_ranges.get_byte_size() + request.mutations.get_byte_size() +
          request.write_ranges.get_byte_size();
@@ -69,6 +75,17 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
     } else if (proxy_index.has_value() && !proxies_.is_connection_checked(*proxy_index)) {
       co_await proxies_.check_connection(*proxy_index);
       proxy_index = proxies_.choose_instance();
+    }
+    if (proxy_index.has_value() && has_extended_fields(request)) {
+      const std::optional<uint32_t> version = co_await proxies_.fetch_wire_version(*proxy_index);
+      if (!version.has_value()) {
+        proxy_index.reset();
+      } else if (*version < kExtendedCommitWireVersion) {
+        co_return make_error(ErrorCode::incompatible_protocol,
+                             "a time to live and first_in_batch need nodes of CirrusKV 0.4.0 or "
+                             "newer, but the commit proxy has wire version {}",
+                             *version);
+      }
     }
     if (!proxy_index.has_value()) {
       co_await follower_.back_off(failure_count);

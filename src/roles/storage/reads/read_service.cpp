@@ -54,6 +54,13 @@ bool is_internal(const ReadContext& context, const rpc::Principal& caller) {
   return context.is_internal && caller.access == rpc::Access::node;
 }
 
+// Clients before wire version 3 do not know the server keys, and would return them as rows.
+void hide_server_keys(KeyRange& range, const rpc::ReplyHandle& handle) {
+  constexpr uint32_t kServerKeyWireVersion = 3;
+  if (handle.get_caller_wire_version() >= kServerKeyWireVersion) return;
+  if (range.end > kServerKeyBegin) range.end = std::max<BytesView>(range.begin, kServerKeyBegin);
+}
+
 auto append_rows_to(GetRangeReply& reply) {
   return [&reply](BytesView key, BytesView value) {
     reply.rows.push_back({get_relative_key(key), StoredValue::decode(value).value});
@@ -103,6 +110,7 @@ void ReadService::handle_get_range(GetRangeRequest request, RangeResponder respo
       !accept(check_range(request.range.begin, request.range.end), responder)) {
     return;
   }
+  hide_server_keys(request.range, responder);
   range_reads_.push_back({std::move(request), std::move(responder)});
   has_reads_.notify_all();
   if (range_reads_.size() == RowPrefetcher::kCapacity) serve_range_reads();
@@ -374,6 +382,7 @@ Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
       !accept(check_range(request.range.begin, request.range.end), responder)) {
     co_return;
   }
+  hide_server_keys(request.range, responder);
   const KeyRange range =
       make_absolute_range(request.tenant, request.range.begin, request.range.end);
   const Status status =
