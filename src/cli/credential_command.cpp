@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/controller_call.h"
 #include "cli/lifetime_option.h"
+#include "cli/name_option.h"
 #include "cli/revocation_checks.h"
 #include "client/database.h"
 #include "node/lease_enforcer.h"
@@ -205,7 +206,8 @@ void add_issue_command(CommandSet& commands) {
   command.add_option("--output", options->output_path, "The file to create")->required();
   CLI::App& scope = *command.add_option_group("Scope")->require_option(1);
   CLI::Option* tenant =
-      scope.add_option("--tenant", options->tenant_name, "One tenant; needs the running cluster");
+      scope.add_option("--tenant", options->tenant_name, "One tenant; needs the running cluster")
+          ->transform(make_name_transform());
   scope.add_flag("--administrator", options->is_administrator, "All tenants, and every command");
   scope.add_flag("--node", options->is_node, "For `cirruskv server`");
   command.add_flag("--read-only", options->is_read_only, "Refuse commits")->needs(tenant);

@@ -4,6 +4,7 @@
 #include "cli/database_session.h"
 #include "cli/duration_option.h"
 #include "cli/literal_arguments.h"
+#include "cli/name_option.h"
 #include "cli/shell/tokenizer.h"
 #include "restore/backup_client.h"
 
@@ -86,8 +87,12 @@ void add_feed_command(CommandSet& commands) {
     return command;
   };
   const auto add_names = [&](CLI::App& command) -> auto& {
-    command.add_option("tenant", options->tenant_name, "Tenant name")->required();
-    command.add_option("feed", options->feed_name, "Feed name")->required();
+    command.add_option("tenant", options->tenant_name, "Tenant name")
+        ->transform(make_name_transform())
+        ->required();
+    command.add_option("feed", options->feed_name, "Feed name")
+        ->transform(make_name_transform())
+        ->required();
     return command;
   };
 
@@ -102,7 +107,8 @@ void add_feed_command(CommandSet& commands) {
   add_names(add("delete", "Delete a feed and its changes", delete_feed));
   CLI::App& list = add(
       "list", "Print each feed's tenant, name, prefix, retention and start version", list_feeds);
-  list.add_option("tenant", options->tenant_name, "Only the feeds of this tenant");
+  list.add_option("tenant", options->tenant_name, "Only the feeds of this tenant")
+      ->transform(make_name_transform());
   list.add_flag("--json", options->is_json, "Print JSON");
 }
 

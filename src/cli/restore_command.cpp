@@ -1,6 +1,7 @@
 #include "backup/time_format.h"
 #include "cli/command.h"
 #include "cli/database_session.h"
+#include "cli/name_option.h"
 #include "cli/progress_output.h"
 #include "cli/store_options.h"
 #include "restore/backup_client.h"
@@ -77,9 +78,12 @@ void add_restore_command(CommandSet& commands) {
   add_connection_options(command, options->connection);
   RestoreRequest& request = options->request;
   add_store_options(command, options->store);
-  CLI::Option* tenant = command.add_option(
-      "--tenant", request.tenant_name, "Its name at the restored moment; by default all tenants");
+  CLI::Option* tenant = command
+                            .add_option("--tenant", request.tenant_name,
+                                        "Its name at the restored moment; by default all tenants")
+                            ->transform(make_name_transform());
   command.add_option("--as", request.new_name, "The new tenant's name; by default the same")
+      ->transform(make_name_transform())
       ->needs(tenant);
   CLI::Option* version = command.add_option("--version", request.point.version,
                                             "The last commit to include; by default the latest");

@@ -6,6 +6,7 @@
 
 #include "cli/command.h"
 #include "cli/connection.h"
+#include "cli/name_option.h"
 #include "cli/shell/interpreter.h"
 #include "cli/shell/line_editor.h"
 #include "cli/standard_output.h"
@@ -119,6 +120,11 @@ class Shell {
         run_on_event_loop<Result<std::string>>([&] { return interpreter_.execute(statement); });
     CIRRUS_RETURN_IF_ERROR(output);
     fmt::print("{}", *output);
+    // The last word of a value that lacks its quotes can look like a time to live.
+    if (statement.size() == 4 && statement[0] == "set" && statement[3] != "0") {
+      fmt::print(stderr, "{} expires after {} ms. A value with spaces needs double quotes.\n",
+                 quote_bytes(statement[1]), statement[3]);
+    }
     return flush_standard_output();
   }
 
@@ -155,9 +161,11 @@ void add_shell_command(CommandSet& commands) {
   CLI::App& command =
       commands.add("shell", "Read and write keys", [options] { return run_shell(*options); });
   add_connection_options(command, options->connection);
-  command.add_option(
-      "--tenant", options->tenant_name,
-      "The tenant to start in; by default $CIRRUSKV_TENANT, the credential's, or `default`");
+  command
+      .add_option(
+          "--tenant", options->tenant_name,
+          "The tenant to start in; by default $CIRRUSKV_TENANT, the credential's, or `default`")
+      ->transform(make_name_transform());
   command.add_option("-e,--execute", options->script, "Run these statements and exit");
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for each statement")
       ->check(CLI::Range(0.001, 1e6).description(""))

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/database_session.h"
 #include "cli/duration_option.h"
+#include "cli/name_option.h"
 #include "cli/tenant_copy_commands.h"
 #include "cli/tenant_traffic.h"
 #include "restore/backup_client.h"
@@ -215,14 +216,20 @@ void add_tenant_command(CommandSet& commands) {
 
   add("create", "Create tenants, all or none", create_tenants)
       .add_option("names", options->names, "Tenant names")
+      ->transform(make_name_transform())
       ->required();
   CLI::App& deletion = add("delete", "Delete empty tenants, all or none", delete_tenants);
-  deletion.add_option("names", options->names, "Tenant names")->required();
+  deletion.add_option("names", options->names, "Tenant names")
+      ->transform(make_name_transform())
+      ->required();
   deletion.add_flag("--force", options->is_forced, "Also delete their keys");
   const auto add_with_name = [&](const char* name, const char* description,
                                  TenantAction action) -> auto& {
     CLI::App& command = add(name, description, action);
-    command.add_option("name", options->names, "Tenant name")->required()->expected(1);
+    command.add_option("name", options->names, "Tenant name")
+        ->transform(make_name_transform())
+        ->required()
+        ->expected(1);
     return command;
   };
   add_with_name("lock", "Make a tenant refuse commits", set_lock<true>);

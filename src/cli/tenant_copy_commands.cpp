@@ -2,6 +2,7 @@
 
 #include "cli/database_session.h"
 #include "cli/foundationdb_source.h"
+#include "cli/name_option.h"
 #include "cli/progress_output.h"
 #include "cli/shell/tokenizer.h"
 #include "cli/store_options.h"
@@ -53,7 +54,7 @@ Task<Status> import_from_foundationdb(Database& database, const TenantCopyOption
   const auto library = bench::ClientLibrary::load(options.library_path, cluster_file_path);
   CIRRUS_CO_RETURN_IF_ERROR(library);
   FoundationDbSource source(*library);
-  const ForeignImportRequest request{options.import_arguments.back(), *prefix,
+  const ForeignImportRequest request{unescape_name(options.import_arguments.back()), *prefix,
                                      options.should_strip_prefix};
   co_return co_await import_foreign_range(database, source, request, progress);
 }
@@ -66,16 +67,17 @@ Task<Result<std::string>> run_import(Database& database, const TenantCopyOptions
     co_return make_error(ErrorCode::invalid_argument,
                          "pass URL and NAME, or only NAME with --foundationdb");
   }
+  const Bytes name = unescape_name(arguments.back());
   Status status;
   if (cluster_file_path.has_value()) {
     status = co_await import_from_foundationdb(database, options, *cluster_file_path, progress);
   } else {
     const auto store = load_store_access({arguments.front(), options.store.key_file_path});
     CIRRUS_CO_RETURN_IF_ERROR(store);
-    status = co_await import_tenant(database, *store, arguments.back(), {}, progress);
+    status = co_await import_tenant(database, *store, name, {}, progress);
   }
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return fmt::format("Imported tenant '{}'", escape_bytes(arguments.back()));
+  co_return fmt::format("Imported tenant '{}'", escape_bytes(name));
 }
 
 Task<Status> run_copy(Database& database, const TenantCopyOptions& options, CopyAction action) {
@@ -105,11 +107,17 @@ void add_tenant_copy_commands(CommandSet& group) {
   };
 
   CLI::App& clone = add("clone", "Copy a tenant at one version, while it is written", run_clone);
-  clone.add_option("name", options->name, "Tenant name")->required();
-  clone.add_option("new-name", options->new_name, "The name of the copy")->required();
+  clone.add_option("name", options->name, "Tenant name")
+      ->transform(make_name_transform())
+      ->required();
+  clone.add_option("new-name", options->new_name, "The name of the copy")
+      ->transform(make_name_transform())
+      ->required();
 
   CLI::App& export_command = add("export", "Write a tenant at one version to a URL", run_export);
-  export_command.add_option("name", options->name, "Tenant name")->required();
+  export_command.add_option("name", options->name, "Tenant name")
+      ->transform(make_name_transform())
+      ->required();
   add_store_options(export_command, options->store);
 
   CLI::App& import_command =

@@ -60,6 +60,7 @@ def test_shell_sets_and_shows_a_time_to_live(shared_cluster, tenant_name):
     remaining, permanent = run_shell("set a 1 900000; set b 2; ttl a; ttl b").stdout.splitlines()
     assert 700_000 < int(remaining) < 900_000
     assert permanent == "# no deadline"
+    assert "room expires after 101 ms" in run_shell("set room suite 101").stderr
     assert "'10s'" in run_shell("set a 1 10s", check=False).stderr
 
 
