@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "node/tenant_store.h"
 #include "roles/coordinator/coordinator.h"
+#include "roles/storage/persistence/plain_values.h"
 #include "runtime/record_file.h"
 
 template <>
@@ -31,6 +32,18 @@ Result<std::vector<NodeIdentity>> read_intact_copies(FileSystem& file_system) {
   }
   if (copies.empty() && io_error) return *std::move(io_error);
   return copies;
+}
+
+// Must precede each write of the identity, whose format alone shows that no release of disk format
+// 3 has run in this directory.
+Status mark_engines_of_earlier_formats(FileSystem& file_system) {
+  for (const char* name : kIdentityFileNames) {
+    uint32_t format_version = 0;
+    if (!read_checked_file(file_system, name, &format_version).is_ok()) continue;
+    return format_version > kLastPlainValueFormat ? Status()
+                                                  : storage::mark_plain_values(file_system, "");
+  }
+  return {};
 }
 
 bool is_node_file_name(const std::string& name) {
@@ -136,6 +149,7 @@ Result<LoadedIdentity> load_identity(FileSystem& file_system, const std::string&
     }
     identity.address = address;
   }
+  CIRRUS_RETURN_IF_ERROR(mark_engines_of_earlier_formats(file_system));
   // This also converts an earlier disk format, so its binaries refuse the directory from here on.
   for (const char* name : kIdentityFileNames) {
     CIRRUS_RETURN_IF_ERROR(update_record_file(file_system, name, identity));
@@ -180,6 +194,7 @@ Result<NodeIdentity> fence_identity(FileSystem& file_system, const NodeFence& fe
 }
 
 Status store_identity(FileSystem& file_system, const NodeIdentity& identity) {
+  CIRRUS_RETURN_IF_ERROR(mark_engines_of_earlier_formats(file_system));
   for (const char* name : kIdentityFileNames) {
     CIRRUS_RETURN_IF_ERROR(write_record_file(file_system, name, identity));
   }

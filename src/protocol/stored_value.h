@@ -16,7 +16,8 @@
 
 namespace cirrus {
 
-// Drawn at random for disk format 3, so no value of an earlier format begins with it.
+// Drawn at random for disk format 3. Engines and logs of earlier formats hold plain values, to
+// which their readers add the header.
 inline constexpr BytesView kDeadlineMarker = "\xf7\x3c\xa9\x51\xde\x08\x96\xe4\x2b\xc5\x7d\xb0";
 inline constexpr size_t kDeadlineHeaderBytes = kDeadlineMarker.size() + sizeof(uint64_t);
 inline constexpr UnixTime kNoDeadline{};

@@ -10,6 +10,8 @@ namespace cirrus {
 
 // The version of every structure that a node stores. docs/formats.md describes it.
 inline constexpr uint32_t kDiskFormatVersion = 3;
+// Engines and logs up to this format hold values without the header of protocol/stored_value.h.
+inline constexpr uint32_t kLastPlainValueFormat = 2;
 
 // Blocks until `content` is the durable content of `path`. A crash leaves the old or the new one.
 Status replace_file(FileSystem& file_system, const std::string& path, BytesView content,

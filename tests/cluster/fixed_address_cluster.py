@@ -28,6 +28,7 @@ class FixedAddressCluster(LocalCluster):
     def __init__(self, directory):
         super().__init__(directory)
         self.processes = {}
+        self.server_arguments = ()
         self.lock_socket = socket.socket()
 
     def __enter__(self):
@@ -52,6 +53,7 @@ class FixedAddressCluster(LocalCluster):
                 *("--cluster-file", self.cluster_file, "--listen", self.get_address(name)),
                 *("--data-directory", self.directory / name, "--zone", name),
                 *("--roles", name.partition("-")[0]),
+                *self.server_arguments,
             )
             with open(self.directory / f"{name}.log", "a") as log_file:
                 self.processes[name] = subprocess.Popen(command, stderr=log_file)

@@ -9,12 +9,14 @@ from contextlib import contextmanager
 import data_directory_fixture as content
 import history_directory_fixture as history_content
 import loaded_directory_fixture as loaded_content
+import marker_directory_fixture as marker_content
 import pytest
+import services_directory_fixture as services_content
 from fixed_address_cluster import FixedAddressCluster
 from harness import REPOSITORY, LocalCluster, make_command, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
-ARCHIVED_FORMATS = {"disk-format-1": 1, "disk-format-2": 2, "release-0.3.0": 2}
+ARCHIVED_FORMATS = {"disk-format-1": 1, "disk-format-2": 2, "release-0.3.0": 2, "release-0.4.0": 3}
 CURRENT_FORMAT = 3
 REPAIR_EVENT_PATTERN = re.compile("damaged|checkpoint|undecodable")
 
@@ -42,7 +44,7 @@ def get_addresses(cluster):
 def extract_archive(archive_name, directory):
     with tarfile.open(FIXTURE_DIRECTORY / archive_name) as archive:
         archive.extractall(directory)
-    format_version = ARCHIVED_FORMATS[archive_name.removesuffix(".tar.xz").removesuffix("-loaded")]
+    format_version = ARCHIVED_FORMATS[re.sub(r"(-loaded|-marker)?\.tar\.xz", "", archive_name)]
     assert set(map(read_format_version, directory.glob("*/identity*"))) == {format_version}
     cluster = LocalCluster(directory)
     for name, address in get_addresses(cluster).items():
@@ -172,8 +174,57 @@ def test_directories_killed_under_load_survive_an_interrupted_upgrade(archive_na
         check_absence_of_repairs(cluster, loaded_content.NODE_COUNT)
 
 
-def test_directories_with_a_forced_history_start_unattended(tmp_path):
-    with tarfile.open(FIXTURE_DIRECTORY / "release-0.3.0-history.tar.xz") as archive:
+def test_values_of_format_2_with_the_deadline_marker_stay_whole(tmp_path):
+    cluster = extract_archive("release-0.3.0-marker.tar.xz", tmp_path)
+    with run_nodes(cluster) as addresses:
+        move_coordinators(cluster, addresses)
+        assert read_tenant(cluster, "default") == marker_content.EXPECTED_LINES
+        cluster.run("shell", "--execute", "set z 1 900000; clear z")
+        wait_for_conversions(cluster)
+    with run_nodes(cluster):
+        assert read_tenant(cluster, "default") == marker_content.EXPECTED_LINES
+        assert "All replicas agree" in cluster.run("verify").stdout
+
+
+def check_session_rows(cluster, tenant_name):
+    rows = services_content.make_session_rows()
+    assert read_tenant(cluster, tenant_name) == rows
+    for key in (row.split()[0] for row in rows):
+        output = cluster.run("shell", "--tenant", tenant_name, "--execute", f"ttl {key}").stdout
+        if "expiring" in key:
+            assert 0 < int(output) < services_content.TIME_TO_LIVE_MS
+        else:
+            assert output == "# no deadline\n"
+
+
+def test_deadlines_feeds_backups_and_a_half_converted_copy_survive(tmp_path, monkeypatch):
+    with tarfile.open(FIXTURE_DIRECTORY / "release-0.4.0-services.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    backup_url = services_content.BACKUP_URL
+    with FixedAddressCluster(tmp_path) as cluster:
+        cluster.run("backup", "verify", backup_url)
+        cluster.start_nodes()
+        wait_for_conversions(cluster)
+        check_session_rows(cluster, "sessions")
+        assert read_tenant(cluster, "bulk") == services_content.make_bulk_rows()
+        version = (tmp_path / services_content.FEED_VERSION_NAME).read_text()
+        changes = cluster.run("shell", "--tenant", "sessions", "-e", f"changes all {version}")
+        assert [line.partition(" set ")[2] for line in changes.stdout.splitlines()] == (
+            services_content.make_session_rows()
+        )
+
+        cluster.run("tenant", "import", services_content.EXPORT_URL, "imported")
+        check_session_rows(cluster, "imported")
+        cluster.run("backup", "stop")
+        cluster.run("restore", backup_url, "--tenant", "sessions", "--as", "restored")
+        check_session_rows(cluster, "restored")
+        assert "All replicas agree" in cluster.run("verify").stdout
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_directories_with_a_forced_history_start_unattended(release, tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / f"release-{release}-history.tar.xz") as archive:
         archive.extractall(tmp_path)
     archived_quarantines = set(tmp_path.glob("*/quarantine-*"))
     new_rows = []

@@ -164,8 +164,9 @@ Status LogDirectory::write_manifest(const LogManifest& manifest) const {
   return write_record_file(*file_system_, get_manifest_path(), manifest);
 }
 
-Result<LogManifest> LogDirectory::read_manifest() const {
-  Result<LogManifest> manifest = read_record_file<LogManifest>(*file_system_, get_manifest_path());
+Result<LogManifest> LogDirectory::read_manifest(uint32_t* disk_format) const {
+  Result<LogManifest> manifest =
+      read_record_file<LogManifest>(*file_system_, get_manifest_path(), disk_format);
   if (manifest.is_ok() && manifest->id != id_) {
     return make_error(ErrorCode::data_corrupt, "{} does not describe this log",
                       get_manifest_path());

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "runtime/checked_file.h"
 
 namespace cirrus::log_role {
 namespace {
@@ -169,7 +170,8 @@ class LogScanner {
 }  // namespace
 
 Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) {
-  const Result<LogManifest> manifest = directory.read_manifest();
+  uint32_t disk_format = kDiskFormatVersion;
+  const Result<LogManifest> manifest = directory.read_manifest(&disk_format);
   if (manifest.has_error(ErrorCode::file_not_found)) {
     const Result<bool> is_unfinished = directory.is_recruitment_unfinished();
     CIRRUS_RETURN_IF_ERROR(is_unfinished);
@@ -191,7 +193,9 @@ Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) 
     scanner.infer_trim_point();
   }
   scanner.check_end(manifest.is_ok() ? *manifest : LogManifest(), *reached_version);
-  return std::move(scanner).finish_scan(manifest);
+  ScannedLog log = std::move(scanner).finish_scan(manifest);
+  log.has_plain_values = disk_format <= kLastPlainValueFormat;
+  return log;
 }
 
 }  // namespace cirrus::log_role

@@ -22,6 +22,7 @@ struct ScannedLog {
   Version seen_committed_version = 0;
   Version start_version = 0;             // 0 without a valid manifest.
   std::optional<Generation> generation;  // Of the manifest.
+  bool has_plain_values = false;  // Whether a release before disk format 3 has written the log.
 };
 
 // Syncs and verifies the log's files. It blocks. A write starts only after the previous one is

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "protocol/disk_format_2.h"
 
 namespace cirrus::log_role {
 namespace {
@@ -41,6 +42,7 @@ LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirecto
       index_(std::move(scanned.index)),
       damage_(std::move(scanned.damage)),
       is_closed_(true),
+      has_plain_values_(scanned.has_plain_values),
       trim_point_(scanned.trim_point),
       last_seen_version_(scanned.last_seen_version),
       seen_committed_version_(scanned.seen_committed_version),
@@ -211,6 +213,9 @@ Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
         return directory.read_entries(plan, query, max_bytes);
       });
   Result<EntryPage>& page = co_await read;
+  if (page.is_ok() && has_plain_values_) {
+    for (LogEntry& entry : page->entries) add_value_headers(entry.stream, entry.payload);
+  }
   if (page.is_ok() || page.has_error(ErrorCode::unavailable)) co_return std::move(page);
 
   CIRRUS_PROBE("log finds damage while it serves a reader");

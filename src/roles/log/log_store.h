@@ -107,6 +107,7 @@ class LogStore {
   std::optional<Error> damage_;
   bool has_read_failed_ = false;
   bool is_closed_ = false;
+  bool has_plain_values_ = false;  // See ScannedLog.
 
   Version trim_point_;
   Version last_seen_version_ = 0;

@@ -3,6 +3,7 @@
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
+#include "roles/storage/persistence/plain_values.h"
 #include "roles/storage/rocksdb/database_options.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
 #include "runtime/real/posix_file_system.h"
@@ -16,11 +17,11 @@ using rocksdb_engine::kAbsentValue;
 
 class ValueMigration : public testing::Test {
  protected:
-  std::unique_ptr<rocksdb::DB> open_database() {
+  std::unique_ptr<rocksdb::DB> open_database(bool has_plain_values = false) {
     rocksdb::Options options = rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default());
     options.create_if_missing = true;
     options.disable_auto_compactions = true;
-    rocksdb_engine::enable_merges(options);
+    rocksdb_engine::enable_merges(options, has_plain_values);
     rocksdb::DB* database = nullptr;
     EXPECT_TRUE(rocksdb::DB::Open(options, directory_.get_path() + "/engine", &database).ok());
     return std::unique_ptr<rocksdb::DB>(database);
@@ -45,15 +46,14 @@ class ValueMigration : public testing::Test {
     ASSERT_TRUE(open_database()->IngestExternalFile({path}, {.write_global_seqno = false}).ok());
   }
 
-  std::shared_ptr<Engine> open_engine() {
-    return *open_rocksdb_engine(file_system_, make_engine_options("engine", false));
+  std::shared_ptr<Engine> open_engine(const std::string& directory = "engine") {
+    return *open_rocksdb_engine(file_system_, make_engine_options(directory, false));
   }
 
   std::shared_ptr<Engine> open_engine_without_cache() {
     return *open_rocksdb_engine(file_system_, {.directory = "engine"});
   }
 
- private:
   TemporaryDirectory directory_;
   PosixFileSystem file_system_{directory_.get_path()};
 };
@@ -80,6 +80,40 @@ TEST_F(ValueMigration, KeepsValuesWithTheAbsentPrefixInTablesOfBothFormats) {
                                                     rocksdb::BottommostLevelCompaction::kForce};
   ASSERT_TRUE(open_database()->CompactRange(compaction, nullptr, nullptr).ok());
   EXPECT_TRUE(*read_all_rows(*open_engine()) == expected);
+}
+
+const Bytes kHeaderValue = StoredValue{"value", UnixTime(1h)}.encode();
+
+TEST_F(ValueMigration, PlainValuesWithTheDeadlineMarkerGetOneHeader) {
+  add_format_1_table({{"a", kHeaderValue}});
+  add_table(rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default()),
+            {{"b", kHeaderValue}, {"c", kHeaderValue}});
+  ASSERT_TRUE(storage::mark_plain_values(file_system_, "engine").is_ok());
+
+  AtomicOperationList operations;
+  operations.push_back(MutationType::append_if_fits, "!");
+  ASSERT_TRUE(open_database(true)->Merge({}, "c", operations.get_encoded()).ok());
+  MutationList batch;
+  batch.push_back({MutationType::set, "d", kHeaderValue});
+  ASSERT_TRUE(write_list(*open_engine(), batch).is_ok());
+  const Rows expected{{"a", StoredValue{kHeaderValue}.encode()},
+                      {"b", StoredValue{kHeaderValue}.encode()},
+                      {"c", StoredValue{kHeaderValue + "!"}.encode()},
+                      {"d", kHeaderValue}};
+  EXPECT_EQ(*read_all_rows(*open_engine()), expected);
+  EXPECT_EQ(*open_engine()->get("b", ReadMode::blocking), expected.at("b"));
+
+  const rocksdb::CompactRangeOptions compaction{.bottommost_level_compaction =
+                                                    rocksdb::BottommostLevelCompaction::kForce};
+  ASSERT_TRUE(open_database(true)->CompactRange(compaction, nullptr, nullptr).ok());
+  ASSERT_TRUE(open_engine()->create_checkpoint("checkpoint").is_ok());
+  EXPECT_EQ(*read_all_rows(*open_engine("checkpoint")), expected);
+}
+
+TEST_F(ValueMigration, HeadersOfAnUnmarkedEngineStay) {
+  const Rows rows{{"a", kHeaderValue}};
+  add_table(rocksdb_engine::make_batch_file_options(*rocksdb::Env::Default()), rows);
+  EXPECT_EQ(*read_all_rows(*open_engine()), rows);
 }
 
 TEST_F(ValueMigration, DoesNotWaitForTheCompactionThatItPrecedes) {

@@ -264,7 +264,8 @@ void expect_subsets(const Samples& pinned_samples, const Samples& samples) {
 
 TEST(GoldenBytes, EveryReleasedFieldKeepsItsEncoding) {
   for (const char* path : {CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.2.0.txt",
-                           CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.3.0.txt"}) {
+                           CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.3.0.txt",
+                           CIRRUS_FIXTURE_DIRECTORY "/golden-bytes-0.4.0.txt"}) {
     const Samples released = read_golden_file(path);
     ASSERT_FALSE(released.empty());
     expect_subsets(released, make_samples());

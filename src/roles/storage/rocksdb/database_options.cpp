@@ -88,11 +88,11 @@ size_t get_batch_bytes(const EngineOptions& options) {
   return std::max(options.write_buffer_bytes, kMinBatchBytes);
 }
 
-rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files,
-                                       const EngineOptions& options) {
+rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files, const EngineOptions& options,
+                                       bool has_plain_values) {
   rocksdb::Options database = make_batch_file_options(obsolete_files.get_environment());
   database.create_if_missing = options.create_if_missing;
-  enable_merges(database);
+  enable_merges(database, has_plain_values);
   database.info_log = std::make_shared<DiscardingLogger>();
   database.stats_dump_period_sec = 0;
   database.stats_persist_period_sec = 0;

@@ -8,7 +8,8 @@
 namespace cirrus::rocksdb_engine {
 
 // journal/rocksdb-write-path.md has the measurements behind these settings.
-rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files, const EngineOptions& options);
+rocksdb::Options make_database_options(ObsoleteFiles& obsolete_files, const EngineOptions& options,
+                                       bool has_plain_values);
 
 // The options for writing a batch as a level-0 file.
 rocksdb::Options make_batch_file_options(rocksdb::Env& environment);

@@ -19,14 +19,18 @@ std::optional<AtomicOperationList> join_operands(const auto& operands) {
 
 class AtomicMergeOperator final : public rocksdb::MergeOperator {
  public:
+  explicit AtomicMergeOperator(bool has_plain_values) : has_plain_values_(has_plain_values) {}
+
   const char* Name() const override { return "AtomicMergeOperator"; }
 
   bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
     const std::optional<AtomicOperationList> operations = join_operands(input.operand_list);
     if (!operations.has_value()) return false;
     std::optional<Bytes> value;
-    if (input.existing_value != nullptr)
-      value = decode_stored_value(to_view(*input.existing_value));
+    if (input.existing_value != nullptr) {
+      value = add_missing_header(to_view(*input.existing_value), has_plain_values_);
+      if (!value.has_value()) value = decode_stored_value(to_view(*input.existing_value));
+    }
     value = operations->apply_to(std::move(value));
     Bytes buffer;
     output->new_value = encode_stored_value(value, buffer);
@@ -39,6 +43,9 @@ class AtomicMergeOperator final : public rocksdb::MergeOperator {
     if (operations.has_value()) *joined = operations->get_encoded();
     return operations.has_value();
   }
+
+ private:
+  bool has_plain_values_;
 };
 
 class AbsentValueFilter final : public rocksdb::CompactionFilter {
@@ -63,8 +70,8 @@ class AbsentValueFilterFactory final : public rocksdb::CompactionFilterFactory {
 
 }  // namespace
 
-void enable_merges(rocksdb::Options& options) {
-  options.merge_operator = std::make_shared<AtomicMergeOperator>();
+void enable_merges(rocksdb::Options& options, bool has_plain_values) {
+  options.merge_operator = std::make_shared<AtomicMergeOperator>(has_plain_values);
   options.compaction_filter_factory = std::make_shared<AbsentValueFilterFactory>();
 }
 

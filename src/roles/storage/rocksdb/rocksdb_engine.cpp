@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "base/probe.h"
+#include "roles/storage/persistence/plain_values.h"
 #include "roles/storage/rocksdb/batch_file.h"
 #include "roles/storage/rocksdb/compaction_control.h"
 #include "roles/storage/rocksdb/conversions.h"
@@ -40,6 +41,24 @@ constexpr uint64_t kReadCountPerScan = 4;
 // An engine opens range tombstones of up to this fraction of its memory for indexes. That is 2.5
 // times their budget, which its own batches do not reach.
 constexpr size_t kMaxTombstoneShareDivisor = 2;
+
+rocksdb::Status create_plain_values_file(rocksdb::Env& environment, const std::string& directory) {
+  rocksdb::Status status = rocksdb::WriteStringToFile(
+      &environment, {}, fmt::format("{}/{}", directory, storage::kPlainValuesFileName), true);
+  std::unique_ptr<rocksdb::Directory> handle;
+  if (status.ok()) status = environment.NewDirectory(directory, &handle);
+  return status.ok() ? handle->Fsync() : status;
+}
+
+// Files that remain after an error are removed at the next start.
+void remove_flat_directory(rocksdb::Env& environment, const std::string& directory) {
+  std::vector<std::string> names;
+  environment.GetChildren(directory, &names).PermitUncheckedError();
+  for (const std::string& name : names) {
+    environment.DeleteFile(fmt::format("{}/{}", directory, name)).PermitUncheckedError();
+  }
+  environment.DeleteDir(directory).PermitUncheckedError();
+}
 
 class RocksDbEngine final : public Engine {
  public:
@@ -123,7 +142,12 @@ class RocksDbEngine final : public Engine {
       return make_error(ErrorCode::invalid_argument, "checkpoint directory {} exists", path);
     }
     constexpr uint64_t kNeverFlush = std::numeric_limits<uint64_t>::max();
-    return to_repeatable_status(checkpoint->CreateCheckpoint(path, kNeverFlush));
+    CIRRUS_RETURN_IF_ERROR(to_repeatable_status(checkpoint->CreateCheckpoint(path, kNeverFlush)));
+    if (!tables_.get_current()->has_plain_values) return {};
+    const Status status =
+        to_repeatable_status(create_plain_values_file(*database_->GetEnv(), path));
+    if (!status.is_ok()) remove_flat_directory(*database_->GetEnv(), path);
+    return status;
   }
 
   bool remove_checkpoint_file(const std::string& directory) override {
@@ -247,7 +271,7 @@ Status remove_write_ahead_logs(FileSystem& file_system, const std::string& direc
 }
 
 Result<std::shared_ptr<RocksDbEngine>> open_database(
-    std::shared_ptr<rocksdb::Env> environment, const ReaderOptions& reader_options,
+    std::shared_ptr<rocksdb::Env> environment, ReaderOptions reader_options,
     std::shared_ptr<rocksdb::RateLimiter> batch_rate_limiter, FileSystem& file_system,
     const EngineOptions& options) {
   const std::string path = file_system.get_access_path() + "/" + options.directory;
@@ -259,6 +283,9 @@ Result<std::shared_ptr<RocksDbEngine>> open_database(
     return make_error(ErrorCode::data_corrupt, "directory {}/{} holds no RocksDB database",
                       file_system.get_root_path(), options.directory);
   }
+  const Result<bool> has_plain_values = storage::has_plain_values(file_system, options.directory);
+  CIRRUS_RETURN_IF_ERROR(has_plain_values);
+  reader_options.has_plain_values = *has_plain_values;
   Result<ValidatedManifests> manifests = truncate_torn_manifests(file_system, options.directory);
   CIRRUS_RETURN_IF_ERROR(manifests);
   CIRRUS_RETURN_IF_ERROR(remove_write_ahead_logs(file_system, options.directory));
@@ -268,7 +295,8 @@ Result<std::shared_ptr<RocksDbEngine>> open_database(
   for (const std::string& name : manifests->original_names) {
     obsolete_files->add_file(fmt::format("{}/{}", path, name));
   }
-  rocksdb::Options database_options = make_database_options(*obsolete_files, options);
+  rocksdb::Options database_options =
+      make_database_options(*obsolete_files, options, *has_plain_values);
   database_options.sst_partitioner_factory = std::make_shared<TableBoundaries>();
   rocksdb::DB* database = nullptr;
   CIRRUS_RETURN_IF_ERROR(

@@ -110,7 +110,7 @@ Result<TableSet> LiveTables::open_tables() {
   std::erase_if(tables_by_name_, [](const auto& entry) { return entry.second.expired(); });
   rocksdb::ColumnFamilyMetaData metadata;
   database_.GetColumnFamilyMetaData(&metadata);
-  TableSet tables;
+  TableSet tables{.has_plain_values = options_.has_plain_values};
   std::vector<Table*> new_tables;
   for (const rocksdb::LevelMetaData& level : metadata.levels) {
     for (const rocksdb::SstFileMetaData& file : level.files) {

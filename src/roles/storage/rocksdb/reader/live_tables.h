@@ -17,6 +17,7 @@ struct ReaderOptions {
   size_t data_cache_bytes = 0;
   size_t opening_thread_count = 1;
   bool has_nonblocking_reads = false;  // See BlockFile::Context.
+  bool has_plain_values = false;       // See merge_operator.h.
 };
 
 // Follows the tables of a database, and divides the memory among their indexes and filters. RocksDB

@@ -17,7 +17,7 @@ constexpr uint64_t kStepsPerSeek = 16;
 class TableScan {
  public:
   TableScan(const TableSet& tables, const ScanRequest& request, RowVisitor visit)
-      : runs_(tables.runs), request_(request), visit_(visit) {
+      : runs_(tables.runs), request_(request), visit_(visit), merger_(tables.has_plain_values) {
     cursors_.reserve(runs_.size());
     order_.reserve(runs_.size());
     for (const SortedRun& run : runs_) {

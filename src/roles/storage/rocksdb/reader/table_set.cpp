@@ -44,7 +44,7 @@ std::vector<TableExtent> SortedRun::list_extents(BytesView begin, BytesView end)
 
 Result<std::optional<Bytes>> TableSet::read_value(BytesView key, ReadMode mode) const {
   const uint64_t key_hash = compute_checksum(key);
-  EntryMerger merger;
+  EntryMerger merger(has_plain_values);
   CachedBlock block;
   for (const SortedRun& run : runs) {
     const FilteredTable* match = run.find_table(key);

@@ -51,6 +51,7 @@ struct TableSet {
   size_t filter_bytes = 0;      // In memory.
   // Once range tombstones take this much memory, a batch adds only those that cover many rows.
   size_t tombstone_budget_bytes = 0;
+  bool has_plain_values = false;  // See merge_operator.h.
 };
 
 }  // namespace cirrus::rocksdb_engine

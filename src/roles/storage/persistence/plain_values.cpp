@@ -1,0 +1,32 @@
+#include "roles/storage/persistence/plain_values.h"
+
+#include <algorithm>
+
+namespace cirrus::storage {
+
+Status mark_plain_values(FileSystem& file_system, const std::string& directory) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  // An operator may have replaced a quarantine directory by an archive.
+  if (!names.is_ok() && directory.starts_with("quarantine-")) return {};
+  CIRRUS_RETURN_IF_ERROR(names);
+  if (std::ranges::count(*names, "CURRENT") > 0) {
+    CIRRUS_RETURN_IF_ERROR(file_system.open_file(
+        fmt::format("{}/{}", directory, kPlainValuesFileName), OpenMode::truncate));
+    return file_system.sync_directory(directory);
+  }
+  for (const std::string& name : *names) {
+    const bool is_engine = name.starts_with("engine-") && name.find('.') == std::string::npos;
+    if (!is_engine && name != "storage" && !name.starts_with("quarantine-")) continue;
+    CIRRUS_RETURN_IF_ERROR(
+        mark_plain_values(file_system, directory.empty() ? name : directory + "/" + name));
+  }
+  return {};
+}
+
+Result<bool> has_plain_values(FileSystem& file_system, const std::string& engine_directory) {
+  const Result<std::vector<std::string>> names = file_system.list_directory(engine_directory);
+  CIRRUS_RETURN_IF_ERROR(names);
+  return std::ranges::count(*names, kPlainValuesFileName) > 0;
+}
+
+}  // namespace cirrus::storage

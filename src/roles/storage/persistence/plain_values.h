@@ -1,0 +1,18 @@
+#pragma once
+
+// Disk formats 1 and 2 store plain values, and format 3 stores StoredValues. The tables of RocksDB
+// do not show which they hold, so a file in the engine's directory does. Both functions block.
+
+#include "runtime/file_system.h"
+
+namespace cirrus::storage {
+
+inline constexpr std::string_view kPlainValuesFileName = "plain-values";
+
+// Durably creates that file in each RocksDB directory at or below `directory`.
+// Requires: only releases of disk format 1 or 2 have written those engines.
+Status mark_plain_values(FileSystem& file_system, const std::string& directory);
+
+Result<bool> has_plain_values(FileSystem& file_system, const std::string& engine_directory);
+
+}  // namespace cirrus::storage
