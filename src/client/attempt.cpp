@@ -86,6 +86,7 @@ Claims& Attempt::get_claims() {
 
 void Attempt::request_read_version() {
   if (requested_version_.has_value()) return;
+  if (claims_ != nullptr) claims_->notify_read_version_request();
   if (permit_.has_value()) permit_->force_grant();
   version_request_time_ = context_.runtime.get_time();
   requested_version_ =
@@ -198,6 +199,11 @@ Task<Error> Attempt::translate_error(Error error) {
   co_return make_error(ErrorCode::transaction_too_old,
                        "tenant {} was created or replaced during the transaction; retry it",
                        escape_bytes(tenant_entry_->name));
+}
+
+Task<Status> Attempt::wait_for_reads() {
+  while (running_read_count_ > 0) co_await progressed_.wait();
+  co_return Status();
 }
 
 bool Attempt::is_commit_local() const {

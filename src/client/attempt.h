@@ -161,6 +161,9 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   // Requires: should_speculate().
   std::optional<Validation> request_validation(KeyRangeView range, bool is_cached);
 
+  bool has_requested_read_version() const {
+    return requested_version_.has_value() || is_version_set_;
+  }
   const std::optional<Version>& get_read_version() const { return read_version_; }
   const boost::local_shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
 
@@ -179,6 +182,9 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   // Returns a server's error as the application sees it: tenant_not_found becomes retryable if
   // the name belongs to a tenant now.
   Task<Error> translate_error(Error error);
+
+  // Returns once no read can still add a conflict range.
+  Task<Status> wait_for_reads();
 
   // Whether the commit would succeed without a request or a wait.
   bool is_commit_local() const;

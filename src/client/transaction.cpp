@@ -413,6 +413,11 @@ KeyRangeList Transaction::get_read_conflict_ranges() const {
   return attempt_->get_writes().get_request().read_ranges;
 }
 
+Task<Status> Transaction::wait_for_reads() {
+  const boost::intrusive_ptr<Attempt> attempt = attempt_;
+  co_return co_await attempt->run_interruptibly(attempt->wait_for_reads(), get_remaining_time());
+}
+
 KeyRangeList Transaction::get_write_conflict_ranges() const {
   return attempt_->get_writes().list_write_conflicts(attempt_->get_read_version().value_or(0));
 }

@@ -156,6 +156,8 @@ class Transaction {
 
   // The conflict ranges so far, in any order, and possibly overlapping.
   KeyRangeList get_read_conflict_ranges() const;
+  // Returns once the running reads have added their conflict ranges.
+  Task<Status> wait_for_reads();
   KeyRangeList get_write_conflict_ranges() const;
 
   // After not_committed, returns the read conflict ranges that may have been written since the read

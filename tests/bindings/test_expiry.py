@@ -101,6 +101,17 @@ def test_program_in_the_docs_prints_the_remaining_time(client_environment):
     assert 1_600_000 < int(subprocess.check_output(command, env=client_environment)) < 1_800_000
 
 
+def test_renewal_in_the_docs_gives_later_sets_no_deadline(tenant):
+    page = (REPOSITORY / "docs" / "expiry.md").read_text()
+    variables = {"fdb": fdb}
+    exec(page[page.index("@fdb.transactional") : page.index("database = ")], variables)
+    transaction = tenant.create_transaction()
+    variables["renew_session"](transaction, b"session", b"data")
+    transaction[b"other"] = b"data"
+    assert transaction[b"\xff\xff/ttl_ms/session"].present()
+    assert not transaction[b"\xff\xff/ttl_ms/other"].present()
+
+
 def test_keys_expire_but_never_early_through_process_failures(tmp_path):
     cluster = LocalCluster(tmp_path / "expiry-failures")
     is_stopping = threading.Event()

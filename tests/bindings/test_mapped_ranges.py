@@ -95,6 +95,12 @@ def test_limits_and_direction_apply_to_the_index(tenant):
     assert list(result.items()) == expected[: len(result)]
 
 
+def test_byte_limit_bounds_the_lookups_of_large_records(tenant):
+    write_records(tenant, range(60), value=bytes(100_000))
+    result, has_more = read_mapped(tenant.create_transaction(), RECORDS, byte_limit=80_000)
+    assert has_more and len(result) <= 14
+
+
 def test_mapped_rows_conflict(tenant):
     write_records(tenant, range(3))
     tr = tenant.create_transaction()

@@ -32,6 +32,41 @@ def test_malformed_value_fails_the_attempt(tenant, key, value):
     assert failure.value.code == INVALID_OPTION_VALUE
 
 
+CANCELLING_PROGRAM = """
+import sys, time, fdb
+fdb.api_version(730)
+database = fdb.open()
+for _ in sys.stdin:
+    transaction = database.create_transaction()
+    transaction[b"\\xff\\xff/transaction/skip_claimed"] = b"1"
+    (row,) = transaction.snapshot.get_range(b"a", b"z", limit=1)
+    time.sleep(0.05)
+    transaction.cancel()
+    print(row.key.decode(), flush=True)
+"""
+
+
+def test_cancellation_releases_claims_without_a_further_call(tenant, client_environment):
+    """A claim lapses after 2 s, so only a trial that is faster shows a release."""
+    tenant[b"a"] = tenant[b"b"] = b"item"
+    command = [sys.executable, "-c", CANCELLING_PROGRAM]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, env=client_environment, **pipes) as holder:
+
+        def is_released_early():
+            start_time = time.monotonic()
+            print(file=holder.stdin, flush=True)
+            key = holder.stdout.readline().strip().encode()
+            time.sleep(0.1)
+            transaction = tenant.create_transaction()
+            transaction[SKIP_CLAIMED] = b"1"
+            keys = [row.key for row in transaction.snapshot.get_range(b"a", b"z")]
+            transaction.commit().wait()
+            return key in keys and time.monotonic() - start_time < 1.9
+
+        wait_until(is_released_early, "a release before the claim's timeout")
+
+
 def test_iteration_without_a_limit_returns_every_row(tenant):
     @fdb.transactional
     def write_rows(tr):

@@ -17,6 +17,8 @@ RangeResult select_bounds(BytesView prefix, const KeyRangeList& ranges,
 }  // namespace
 
 Task<Result<RangeResult>> read_read_conflicts(Transaction& transaction, SelectedRange range) {
+  const Status status = co_await transaction.wait_for_reads();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return select_bounds(kReadConflictPrefix, transaction.get_read_conflict_ranges(), range);
 }
 

@@ -35,7 +35,8 @@ class Handle {
 
   // Posts a command that ends operations, which another thread may be starting meanwhile.
   void post_interruption(const auto& command) {
-    const Urgency urgency = get_urgency();
+    const Urgency urgency =
+        may_hold_claims_.load(std::memory_order_relaxed) ? Urgency::immediate : get_urgency();
     thread_->post(urgency, command);
     // An operation that precedes the command in the queue has been counted by now.
     if (urgency == Urgency::deferred && has_operations()) {
@@ -68,6 +69,11 @@ class Handle {
   // Runs after each operation, before its future is ready.
   virtual void finish_operation() {}
   virtual void free_memory() { delete this; }
+
+  // Requires: it is called within an operation.
+  bool has_other_operations() const { return operation_count_.load() > 1; }
+  // Other clients wait for claims, so their release must not be deferred.
+  void set_may_hold_claims(bool value) { may_hold_claims_.store(value, std::memory_order_relaxed); }
 
  private:
   // A coroutine that starts at once, destroys itself on completion, and registers with its future.
@@ -120,6 +126,7 @@ class Handle {
   uint32_t reference_count_ = 1;
   // The members that application threads use begin here, and continue in a derived class.
   alignas(kCacheLineBytes) std::atomic<uint32_t> operation_count_ = 0;
+  std::atomic<bool> may_hold_claims_ = false;
   NetworkThread* thread_ = nullptr;
 };
 

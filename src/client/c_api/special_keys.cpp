@@ -39,10 +39,11 @@ nlohmann::json describe_bytes(BytesView bytes) {
 
 Bytes describe_tenant(const TenantInfo& tenant) {
   // The id is the tenant's number: reversing the bits is its own inverse.
-  const nlohmann::json description{{"id", make_tenant_id(tenant.id)},
-                                   {"name", describe_bytes(tenant.name)},
-                                   {"prefix", describe_bytes(encode_big_endian(tenant.id))},
-                                   {"lock_state", "unlocked"}};
+  const nlohmann::json description{
+      {"id", make_tenant_id(tenant.id)},
+      {"name", describe_bytes(tenant.name)},
+      {"prefix", describe_bytes(encode_big_endian(tenant.id))},
+      {"lock_state", tenant.is_read_only() ? "read_only" : "unlocked"}};
   return description.dump();
 }
 

@@ -1,6 +1,7 @@
 #include "client/c_api/transaction_handle.h"
 
 #include "client/c_api/option_values.h"
+#include "client/c_api/queue_keys.h"
 
 using namespace cirrus;
 using namespace cirrus::c_api;
@@ -51,6 +52,7 @@ void FDB_transaction::reset(Instant start_time) {
 
 void FDB_transaction::begin_attempt() {
   attempt_ = {};
+  set_may_hold_claims(false);
   committed_version_.store(kNoVersion, std::memory_order_relaxed);
   add_snapshot_disable_count(database_->snapshot_read_your_writes_disable_count);
 }
@@ -107,6 +109,7 @@ void FDB_transaction::add_mutation(const MutationView& mutation) {
   const auto& [type, key, value] = mutation;
   if (key.starts_with(kSpecialKeyPrefix) && (type != MutationType::clear_range || key <= value)) {
     if (!transaction_->check_usable().is_ok()) return;
+    if (key == kSkipClaimedKey) set_may_hold_claims(true);
     const Status status = write_special_key(get_special_key_context(), mutation);
     if (!status.is_ok()) transaction_->fail_attempt(status.get_error());
     return;
@@ -186,6 +189,9 @@ Task<Status> FDB_transaction::commit() {
   if (const std::optional<CommitPosition> position = transaction_->get_commit_position()) {
     committed_version_ = position->version;
   }
+  // A callback of the commit's future may wait for the versionstamp, which must thus be ready
+  // first.
+  if (has_other_operations()) co_await wait_for_phase(TurnPhase::end_of_turn);
   co_return status;
 }
 

@@ -52,9 +52,9 @@ Task<Result<ClaimResult>> claim_at_replicas(Attempt& attempt, const ReplicaSet& 
   co_return result;
 }
 
-// Adds keys to the attempt's claims, and returns whether a limit has ended the scan.
-Task<Result<bool>> claim_rows(Attempt& attempt, KeyRange range, RangeOptions options,
-                              std::optional<Duration> wait) {
+// Adds keys to the attempt's claims, and removes from `range` the part that nodes have scanned.
+Task<Status> claim_rows(Attempt& attempt, KeyRange& range, RangeOptions options,
+                        std::optional<Duration> wait) {
   const Status bound = co_await attempt.bind_tenant();
   CIRRUS_CO_RETURN_IF_ERROR(bound);
   DatabaseContext& context = attempt.get_context();
@@ -78,7 +78,15 @@ Task<Result<bool>> claim_rows(Attempt& attempt, KeyRange range, RangeOptions opt
       continue;
     }
     CIRRUS_CO_RETURN_IF_ERROR(result);
-    if (result->is_limited) co_return true;
+    if (result->is_limited) {
+      if (result->keys.empty()) break;
+      if (options.is_reverse) {
+        range.end = result->keys.back();
+      } else {
+        range.begin = std::min(get_key_after(result->keys.back()), range.end);
+      }
+      break;
+    }
     if (request.row_limit != 0) request.row_limit -= result->keys.size();
     if (wait.has_value()) wait = std::min(*wait, kMaxMultiShardWait);
     if (!result->keys.empty()) wait.reset();
@@ -88,7 +96,7 @@ Task<Result<bool>> claim_rows(Attempt& attempt, KeyRange range, RangeOptions opt
       range.begin = request.range.end;
     }
   }
-  co_return false;
+  co_return Status();
 }
 
 Result<KeyWrite> find_write(const WriteSnapshot& writes, BytesView key) {
@@ -125,43 +133,73 @@ Task<Result<KeyValueList>> read_keys(Attempt& attempt, const std::vector<Bytes>&
   co_return rows;
 }
 
+// Claims rows of `unscanned`, and waits for some if the attempt has nothing else to do.
+Task<Status> claim_or_wait(Attempt& attempt, KeyRange& unscanned, RangeOptions limits,
+                           bool should_wait) {
+  Claims& claims = attempt.get_claims();
+  if (!should_wait) co_return co_await claim_rows(attempt, unscanned, limits, std::nullopt);
+  const KeyRange range = unscanned;
+  // No row that arrives after the read version would be visible, and that version would expire.
+  if (claims.get_empty_wait() > 0s && !attempt.has_requested_read_version()) {
+    std::optional<Status> status;
+    co_await race(
+        store_result(claim_rows(attempt, unscanned, limits, claims.get_empty_wait()), status),
+        claims.wait_for_read_version_request());
+    if (status.has_value()) co_return *std::move(status);
+    CIRRUS_PROBE("another read ends the wait of a claim");
+    unscanned = range;
+  }
+  const Status status = co_await claim_rows(attempt, unscanned, limits, 0s);
+  if (!status.is_ok() || !claims.get_keys().empty() || attempt.get_read_version().has_value()) {
+    co_return status;
+  }
+  // The node may lag behind a push. The next claim names this version, and so waits for it.
+  const Future<Result<Version>> request =
+      attempt.get_context().read_versions.request_read_version();
+  const Result<Version>& version = co_await request;
+  CIRRUS_CO_RETURN_IF_ERROR(version);
+  unscanned = range;
+  co_return co_await claim_rows(attempt, unscanned, limits, 0s);
+}
+
+// Invariant: up to its last row, or in all of `range` without has_more, a result lacks only the
+// stored rows that the node has reported as claimed by others or as removed.
 Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
                                               RangeOptions options, const WriteSnapshot& writes) {
   if (range.end > kServerKeyBegin) range.end = kServerKeyBegin;
   if (range.is_empty()) co_return RangeResult{};
   attempt.require_read_version();
   const Claims& claims = attempt.get_claims();
-  // An attempt with claims has work to do, and delays other consumers while it waits.
-  const bool has_claims = !claims.get_keys().empty();
   const bool has_claims_in_range = claims.has_key_in_range(range);
   const bool has_own_writes = writes != nullptr && writes->intersects(range.begin, range.end);
-  std::optional<Duration> wait;
-  if (!has_claims && !has_own_writes) {
-    // No row that arrives later would be visible at an existing read version.
-    wait = attempt.get_read_version().has_value() ? Duration() : claims.get_empty_wait();
-  }
+  // An attempt with claims has work to do, and delays other consumers while it waits.
+  const bool should_wait = claims.get_keys().empty() && !has_own_writes;
 
-  Result<bool> is_limited = true;
-  const size_t held_count = select_claimed_keys(claims, range, options, writes).size();
-  if (options.row_limit == 0 || held_count < options.row_limit) {
-    RangeOptions limits = options;
-    if (limits.row_limit != 0) limits.row_limit -= held_count;
-    is_limited = co_await claim_rows(attempt, range, limits, wait);
-    if (is_limited.is_ok() && claims.get_keys().empty() && wait == 0s &&
-        !attempt.get_read_version().has_value()) {
-      // The node may lag behind a push. The next claim names this version, and so waits for it.
-      const Future<Result<Version>> request =
-          attempt.get_context().read_versions.request_read_version();
-      const Result<Version>& version = co_await request;
-      CIRRUS_CO_RETURN_IF_ERROR(version);
-      is_limited = co_await claim_rows(attempt, range, limits, wait);
+  // No row beyond the held ones that fill the limit can be part of the result.
+  KeyRange needed = range;
+  RangeOptions limits = options;
+  const std::vector<Bytes> held_keys = select_claimed_keys(claims, range, options, writes);
+  if (options.row_limit != 0 && held_keys.size() == options.row_limit) {
+    if (options.is_reverse) {
+      needed.begin = held_keys.back();
+    } else {
+      needed.end = get_key_after(held_keys.back());
     }
+  } else if (options.row_limit != 0) {
+    limits.row_limit -= held_keys.size();
   }
-  const std::vector<Bytes> keys = select_claimed_keys(claims, range, options, writes);
+  KeyRange unscanned = needed;
+  // After a failure, the plain read below reports the error or replaces the claim.
+  static_cast<void>(co_await claim_or_wait(attempt, unscanned, limits, should_wait));
+  const KeyRange scanned = options.is_reverse ? KeyRange{unscanned.end, needed.end}
+                                              : KeyRange{needed.begin, unscanned.begin};
+  const std::vector<Bytes> keys = select_claimed_keys(claims, scanned, options, writes);
+  const bool has_more =
+      scanned != range || (options.row_limit != 0 && keys.size() == options.row_limit);
   Result<KeyValueList> rows = co_await read_keys(attempt, keys, writes);
   CIRRUS_CO_RETURN_IF_ERROR(rows);
-  if (!rows->empty()) co_return RangeResult{*std::move(rows), !is_limited.is_ok() || *is_limited};
-  if (has_claims_in_range && is_limited.is_ok() && keys.empty() &&
+  if (!rows->empty()) co_return RangeResult{*std::move(rows), has_more};
+  if (has_claims_in_range && !has_more && keys.empty() &&
       !(has_own_writes && writes->may_add_row(range.begin, range.end))) {
     co_return RangeResult{};
   }

@@ -16,6 +16,9 @@ class Claims {
   Duration get_empty_wait() const { return empty_wait_; }
   void set_empty_wait(Duration empty_wait) { empty_wait_ = empty_wait; }
 
+  Task<> wait_for_read_version_request() { co_await read_version_requested_.wait(); }
+  void notify_read_version_request() { read_version_requested_.notify_all(); }
+
   const std::set<Bytes>& get_keys() const { return keys_; }
   bool has_key_in_range(const KeyRange& range) const {
     const auto key = keys_.lower_bound(range.begin);
@@ -56,6 +59,7 @@ class Claims {
 
   rpc::Transport& transport_;
   Duration empty_wait_{};
+  Condition read_version_requested_;
   std::vector<Claim> claims_;
   std::set<Bytes> keys_;
   std::optional<KeyRange> queue_range_;

@@ -10,8 +10,9 @@
 namespace cirrus::client {
 namespace {
 
-// A read may exceed its byte limit by the results of this many lookups.
 constexpr size_t kMaxConcurrentLookupCount = 128;
+// Under a byte limit, a round of lookups has at most this many for each row that has been measured.
+constexpr size_t kLookupGrowthFactor = 12;
 constexpr BytesView kRangeMarker = "{...}";
 
 // A parsed template for the key, or the key prefix, to which an index row points.
@@ -107,6 +108,16 @@ Task<Status> read_mapped_rows(Attempt& attempt, MappedRow& row, Isolation isolat
   co_return result.to_status();
 }
 
+// Returns the number of further rows that are expected to fit, after `row_count` rows with
+// `byte_count` bytes. Requires: `byte_count` is below a `byte_limit` other than 0.
+size_t choose_lookup_count(size_t row_count, size_t byte_count, size_t byte_limit) {
+  if (byte_limit == 0) return kMaxConcurrentLookupCount;
+  const size_t fitting_count =
+      (byte_limit - byte_count) * row_count / std::max<size_t>(byte_count, 1);
+  return std::min(
+      {1 + fitting_count, 1 + kLookupGrowthFactor * row_count, kMaxConcurrentLookupCount});
+}
+
 }  // namespace
 
 Task<Result<MappedRangeResult>> read_mapped_range(Attempt& attempt, KeySelector begin,
@@ -125,8 +136,9 @@ Task<Result<MappedRangeResult>> read_mapped_range(Attempt& attempt, KeySelector 
   size_t byte_count = 0;
   for (auto row = index->rows.begin(); row != index->rows.end();) {
     const size_t first_index = result.rows.size();
+    const size_t lookup_count = choose_lookup_count(first_index, byte_count, options.byte_limit);
     std::vector<Task<Status>> lookups;
-    for (; row != index->rows.end() && lookups.size() < kMaxConcurrentLookupCount; ++row) {
+    for (; row != index->rows.end() && lookups.size() < lookup_count; ++row) {
       Result<KeyRange> range = parsed_mapper->map_row(*row);
       CIRRUS_CO_RETURN_IF_ERROR(range);
       result.rows.push_back({Bytes(row->key), Bytes(row->value), *std::move(range)});

@@ -23,8 +23,9 @@ bool has_extended_fields(const CommitRequest& request) {
 }
 
 size_t get_byte_size(const CommitRequest& request) {
+  constexpr size_t kMaxExpirySpanBytes = 32;
   return request.read_ranges.get_byte_size() + request.mutations.get_byte_size() +
-         request.write_ranges.get_byte_size();
+         request.write_ranges.get_byte_size() + kMaxExpirySpanBytes * request.expiry_spans.size();
 }
 
 }  // namespace

@@ -210,6 +210,11 @@ Status WriteBuffer::fit_size_limit(size_t limit_bytes) {
   remove_overwritten_mutations(request_);
   index_ = nullptr;
   indexed_byte_count_ = 0;
+  if (request_.mutations.size() > kMaxMutationCount) {
+    return make_error(ErrorCode::transaction_too_large,
+                      "the transaction has {} mutations, above the limit of {}; split it",
+                      request_.mutations.size(), kMaxMutationCount);
+  }
   if (get_byte_size() <= limit_bytes) return {};
   return make_error(ErrorCode::transaction_too_large,
                     "the mutations and conflict ranges have {} bytes, above the limit of {}; split "

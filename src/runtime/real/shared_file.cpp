@@ -60,7 +60,12 @@ Status replace_shared_file(const std::string& path, BytesView content,
   std::filesystem::path target = std::filesystem::canonical(path, error);
   if (error) target = std::filesystem::absolute(path, error);
   if (needs_overwrite(target)) return overwrite_file(target, content);
-  const std::string temporary_suffix = fmt::format(".{}.tmp", gettid());
+  // Processes in different containers can have the same id.
+  uint64_t random_id = 0;
+  if (getentropy(&random_id, sizeof(random_id)) != 0) {
+    return make_error(ErrorCode::io_error, "getentropy: {}", describe_errno());
+  }
+  const std::string temporary_suffix = fmt::format(".{:016x}.tmp", random_id);
   struct stat attributes{};
   const bool has_attributes =
       stat(target.c_str(), &attributes) == 0 || stat(template_path.c_str(), &attributes) == 0;

@@ -1,6 +1,7 @@
 // What sets, atomic operations and reads do with a key's deadline.
 
 #include "protocol/feed_rows.h"
+#include "protocol/proxy_messages.h"
 #include "unit/expiry/expiry_fixture.h"
 
 namespace cirrus::simulator {
@@ -65,6 +66,15 @@ TEST_F(Deadline, AReadAfterAnAtomicOperationDoesNotHideIt) {
   EXPECT_EQ(*cluster_.run(transaction_.get_time_to_live("compared")), std::nullopt);
   transaction_.apply_atomic(MutationType::compare_and_clear, "added", "\x03");
   EXPECT_EQ(*cluster_.run(transaction_.get_time_to_live("added")), std::nullopt);
+}
+
+TEST_F(Deadline, TooManySetsWithDistinctOnesFailWithoutARequest) {
+  for (size_t index = 0; index <= kMaxMutationCount; ++index) {
+    transaction_.set_time_to_live(1h + index * 1ms);
+    transaction_.set(std::to_string(index), "");
+  }
+  network_.isolate({&cluster_.get_client()});
+  EXPECT_EQ(run_to_outcome(transaction_.commit(), 1s), "transaction_too_large");
 }
 
 TEST_F(Deadline, ItAppliesToTheLaterSetsOfTheAttempt) {

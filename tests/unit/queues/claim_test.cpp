@@ -126,6 +126,50 @@ TEST_F(Claims, AnAttemptSeesItsOwnClaimsUntilItClearsThem) {
   EXPECT_EQ(read(transaction_), "");
 }
 
+TEST_F(Claims, AnAttemptsOwnClearsAndClaimsHideNoRow) {
+  push_items("abcde");
+  EXPECT_EQ(read(transaction_), "a");
+  transaction_.clear_range("q/a", "q/c");
+  EXPECT_EQ(read(transaction_), "c");
+
+  transaction_.reset();
+  EXPECT_EQ(read(transaction_, 1, true), "e");
+  EXPECT_EQ(read(transaction_), "a");
+  EXPECT_EQ(read(transaction_, 3), "ab");
+  EXPECT_EQ(read(transaction_, 0), "abcde");
+}
+
+TEST_F(Claims, ALapsedClaimOfAClearedRowDoesNotEndTheQueue) {
+  push_items("ab");
+  EXPECT_EQ(read(transaction_), "a");
+  transaction_.clear("q/a");
+  world_.run_for(kClaimTimeout + 100ms);
+  EXPECT_EQ(read(transaction_), "b");
+}
+
+TEST_F(Claims, AnotherReadEndsTheWait) {
+  transaction_.set_claim_wait(30s);
+  const auto waiting = start_task(read_items(transaction_));
+  EXPECT_EQ(wait_for_outcome(waiting, 1s), "pending");
+  EXPECT_EQ(run_to_outcome(transaction_.get("key")), "ok");
+  EXPECT_EQ(wait_for_outcome(waiting, 500ms), "ok");
+}
+
+TEST_F(Claims, WaitingConsumersLeaveAReplicaThatReachesNoLog) {
+  start_consumers(8, 60s, counts_);
+  int item_count = 0;
+  for (Process* replica : cluster_.find_roles(RoleKind::storage)) {
+    world_.run_for(10s);
+    const std::vector<Process*> logs = cluster_.find_roles(RoleKind::log);
+    network_.partition({replica}, logs);
+    push_numbered_items(item_count, 10);
+    item_count += 10;
+    world_.run_for(2s);
+    EXPECT_EQ(counts_.items.size(), item_count);
+    network_.heal();
+  }
+}
+
 TEST_F(Claims, OtherReadsIgnoreClaims) {
   push_items("ab");
   EXPECT_EQ(read(transaction_), "a");

@@ -55,5 +55,12 @@ TEST_F(ReplacedFile, ThatIsSharedAndReadOnlyOutlastsTheDirectorySync) {
   expect_deletion_after_directory_sync();
 }
 
+TEST_F(ReplacedFile, ThatIsSharedIgnoresAWriterWithTheSameThreadId) {
+  const std::string other_path = fmt::format("{}.{}.tmp", path_, gettid());
+  std::ofstream(other_path) << "of another container";
+  ASSERT_TRUE(replace_shared_file(path_, "new").is_ok());
+  EXPECT_TRUE(std::filesystem::exists(other_path));
+}
+
 }  // namespace
 }  // namespace cirrus

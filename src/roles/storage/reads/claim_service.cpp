@@ -12,6 +12,10 @@ namespace {
 constexpr Duration kLingerDuration = 100ms;
 // Bounds the wait beyond the requested one.
 constexpr Duration kMaxContendedWait = 5s;
+// A waiting request fails once the node's versions trail its clock by this much more than at any
+// earlier scan, so that the client asks a replica that receives the pushes.
+constexpr Duration kMaxAddedLag = 1s;
+constexpr Duration kVersionDuration = Duration(1s) / kVersionsPerSecond;
 constexpr size_t kRowsPerSlot = 32;
 
 Status check_request(const ClaimRowsRequest& request, const rpc::Principal& caller) {
@@ -147,8 +151,10 @@ Task<Result<ClaimResult>> ClaimService::acquire_rows(Claim& claim, Writer& write
   const ClaimRowsRequest& request = claim.request;
   const Duration empty_wait =
       std::min<Duration>(request.wait_milliseconds.value_or(0) * 1ms, kMaxClaimWait);
-  const Instant deadline = get_time() + empty_wait;
+  const Instant start_time = get_time();
+  const Instant deadline = start_time + empty_wait;
   std::optional<QueueEntry> entry;
+  Version min_lag = kNever;
   for (Instant heartbeat_time = get_time();;) {
     Result<ClaimResult> result = co_await scan_rows(claim, writer);
     if (!result.is_ok() || claim.has_rows() || !request.wait_milliseconds.has_value()) {
@@ -164,6 +170,13 @@ Task<Result<ClaimResult>> ClaimService::acquire_rows(Claim& claim, Writer& write
                           deadline + kMaxContendedWait);
     }
     if (now >= end_time) co_return result;
+    const Version lag = (now - start_time) / kVersionDuration - state_.versions.get_committed();
+    min_lag = std::min(min_lag, lag);
+    if (lag - min_lag > kMaxAddedLag / kVersionDuration) {
+      CIRRUS_PROBE("a waiting claim leaves a lagging node");
+      co_return make_error(ErrorCode::process_behind, "the node has stayed at version {}",
+                           state_.versions.get_committed());
+    }
 
     if (!entry.has_value()) {
       CIRRUS_PROBE("a claim waits for rows");

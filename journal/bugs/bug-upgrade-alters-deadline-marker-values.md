@@ -1,0 +1,17 @@
+# The upgrade cut 20 bytes from a value that begins with the deadline marker
+
+**Found by** a model that tested upgrades, and did not write the code.
+
+**Cause.** Format 3 read the plain values of earlier formats as if they were escaped.
+
+**Fix.** [Readers add the header](../../docs/design/encoding.md#values). A log knows its format from its manifest. RocksDB's tables do not show it, so a node marks its
+engines before it first rewrites its identity. New entries use an escape that format 2 left unused, so one engine can hold both kinds through compactions.
+
+**Rejected.** Rewriting the rows at the first start, as for format 1, reads 400 GB on every node of a stopped cluster. A second fixed marker only moves the bug. The tenant's
+expiry state tells the two kinds apart only until its first deadline.
+
+**Tests.** `ValueMigration.PlainValuesWithTheDeadlineMarkerGetOneHeader`, and `test_values_of_format_2_with_the_deadline_marker_stay_whole` on an archive of the real 0.3.0.
+
+**Cost.** 16 bytes for each deadline in RocksDB.
+
+**No fix exists** for an engine that 0.4.0 has already opened: such a value and a header of that release are the same bytes in the same tables.
