@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 
+#include "protocol/zone_label.h"
+
 namespace cirrus {
 namespace {
 
@@ -12,7 +14,8 @@ constexpr size_t kMaxSpreadCoordinatorCount = 9;
 // Returns by how much the skew falls if `candidate` replaces `member`, or nothing against rule 1.
 std::optional<int64_t> compute_skew_reduction(NodeSpan members, const NodeInfo& member,
                                               const NodeInfo& candidate) {
-  if (candidate.zone != member.zone && is_zone_used(members, candidate)) return std::nullopt;
+  if (!is_same_zone_label(candidate.zone, member.zone) && is_zone_used(members, candidate))
+    return std::nullopt;
   const size_t new_count = count_colocated_members(members, candidate) -
                            count_colocated_members({&member, 1}, candidate);
   return static_cast<int64_t>(count_colocated_members(members, member)) -
@@ -56,13 +59,15 @@ std::set<std::string> list_availability_zones(NodeSpan nodes) {
 }
 
 bool is_zone_used(NodeSpan members, const NodeInfo& node) {
-  return std::ranges::find(members, node.zone, &NodeInfo::zone) != members.end();
+  return std::ranges::any_of(
+      members, [&](const NodeInfo& member) { return is_same_zone_label(member.zone, node.zone); });
 }
 
 size_t count_colocated_members(NodeSpan members, const NodeInfo& node) {
   if (node.availability_zone.empty()) return 0;
   return std::ranges::count_if(members, [&](const NodeInfo& member) {
-    return member.id != node.id && member.availability_zone == node.availability_zone;
+    return member.id != node.id &&
+           is_same_zone_label(member.availability_zone, node.availability_zone);
   });
 }
 

@@ -3,12 +3,15 @@
 import collections
 import json
 import signal
+import subprocess
 
 import pytest
 from harness import (
     UNTIL_INTERRUPTED,
+    find_free_ports,
     finish_bench,
     get_error_output,
+    make_command,
     wait_for_measured_commits,
     wait_until,
 )
@@ -78,6 +81,20 @@ def test_cluster_spreads_after_a_restart_with_labels(make_cluster):
     assert "May fail    2 zones, or 1 availability zone and 1 further zone" in text
     assert "Next team   needs 2 more storage machines" in text
     assert "value" in cluster.run("shell", "--execute", "get key").stdout
+
+
+def test_directory_restarts_with_normalized_labels(tmp_path):
+    address = f"127.0.0.1:{find_free_ports(1)}"
+    cluster_file = tmp_path / "cirruskv.cluster"
+    cluster_file.write_text(f"test@{address}\n")
+    arguments = ["server", "--cluster-file", cluster_file, "--data-directory", tmp_path / "data"]
+    for zone, availability_zone in (("DB1", " EU-1"), ("db1\r", "eu-1\r")):
+        labels = ["--zone", zone, "--availability-zone", availability_zone]
+        command = make_command(*arguments, "--listen", address, *labels)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
+            event = next(line for line in server.stderr if "node_started" in line)
+            server.kill()
+        assert json.loads(event)["message"].endswith("in zone db1 of availability zone eu-1")
 
 
 def test_maintenance_and_drain_take_an_availability_zone(make_cluster):

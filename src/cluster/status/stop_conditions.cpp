@@ -7,6 +7,7 @@
 
 #include "cluster/status/cluster_health.h"
 #include "cluster/storage_opening.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus {
 namespace {
@@ -67,6 +68,25 @@ Status check_full_replication(const ClusterStatus& status) {
   }
   return make_error(ErrorCode::operation_failed, "the cluster is not fully replicated: {}",
                     fmt::join(status.problems, "; "));
+}
+
+// Whether each team with a member in `target` has all its other copies.
+bool lacks_only_copies_in(const ClusterStatus& status, const DrainTarget& target) {
+  return std::ranges::all_of(status.controller->teams, [&](const TeamStatus& team) {
+    size_t inside_count = 0;
+    size_t outside_count = 0;
+    for (const TeamMember& member : team.team.members) {
+      const ObservedNode* node = status.find_node(member.node.id);
+      if (target.contains(node == nullptr ? member.node : node->report.node)) {
+        ++inside_count;
+      } else if (node != nullptr && node->is_alive && !node->is_suspect && member.is_ready &&
+                 has_recoverable_copy(team.team.id, member, node->report)) {
+        ++outside_count;
+      }
+    }
+    const size_t replica_count = status.view->state.configuration.replica_count;
+    return inside_count == 0 || inside_count + outside_count >= replica_count;
+  });
 }
 
 }  // namespace
@@ -181,7 +201,10 @@ Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& curre
   const DrainTarget target = get_target(requested);
   const bool has_version = status.controller && status.view;
   if (has_version && current.end_version > status.get_committed_version()) {
-    if (get_target(current) == target) return {};
+    if (is_same_zone_label(current.zone, requested.zone) &&
+        is_same_zone_label(current.availability_zone, requested.availability_zone)) {
+      return {};
+    }
     return make_error(ErrorCode::invalid_argument,
                       "{} is in maintenance; end that first with --end",
                       describe_target(get_target(current)));
@@ -212,13 +235,13 @@ Status check_node_may_stop(const ClusterStatus& status, const NodeInfo& node) {
     const bool are_others_up = std::ranges::all_of(status.nodes, [&](const ObservedNode& other) {
       return (other.is_alive && !is_opening_storage(other.report)) ||
              target.contains(other.report.node) ||
-             status.view->state.configuration.is_drained(other.report.node.id);
+             status.view->state.configuration.is_retired(other.report.node.id);
     });
     if (!target.contains(node)) {
       return make_error(ErrorCode::operation_failed, "{} is in maintenance",
                         describe_target(target));
     }
-    if (are_others_up && status.is_available) return {};
+    if (are_others_up && status.is_available && lacks_only_copies_in(status, target)) return {};
   }
   CIRRUS_RETURN_IF_ERROR(check_full_replication(status));
   // With too few zones, commits pause for each restart. A node that is down may prevent that.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/storage_opening.h"
+#include "protocol/zone_label.h"
 #include "runtime/disk_space.h"
 
 namespace cirrus::distributor {
@@ -94,7 +95,8 @@ bool NodeHealthTable::has_copy(TeamId team, const TeamMember& member) const {
 
 bool NodeHealthTable::has_timed_out(const NodeInfo& node) const {
   const Maintenance& maintenance = configuration_.maintenance;
-  const bool is_in_maintenance = !maintenance.zone.empty() && node.zone == maintenance.zone &&
+  const bool is_in_maintenance = !maintenance.zone.empty() &&
+                                 is_same_zone_label(node.zone, maintenance.zone) &&
                                  committed_version_ < maintenance.end_version;
   return !is_in_maintenance && get_unhealthy_duration(node.id) > options_.failure_timeout;
 }
@@ -108,7 +110,7 @@ bool NodeHealthTable::is_awaited(TeamId team, const TeamMember& member) const {
   }
   const Maintenance& maintenance = configuration_.maintenance;
   return std::ranges::count(awaited_availability_zones_, node.availability_zone) > 0 ||
-         (node.availability_zone == maintenance.availability_zone &&
+         (is_same_zone_label(node.availability_zone, maintenance.availability_zone) &&
           committed_version_ < maintenance.end_version);
 }
 

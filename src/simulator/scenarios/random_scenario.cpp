@@ -270,6 +270,13 @@ class RandomRun {
       violations_.add("liveness: a tolerated failure blocked commits for more than {} s: {}",
                       to_seconds(kRecoveryLimit), describe_shortfall());
     }
+    // A delay of the engines' opening is a fault too, and the limit counts from the last one's end.
+    const Duration opening_end_time =
+        cluster_.get_nodes().front()->get_device().engine_opening_end_time;
+    if (opening_end_time > world_.get_time()) {
+      static_cast<void>(
+          cluster_.wait_until_fully_replicated(opening_end_time - world_.get_time(), true));
+    }
     wait_for_repair("a permanent failure", true);
   }
 

@@ -351,6 +351,54 @@ TEST_F(AvailabilityZones, MaintenanceCoversMachinesThatStopOneAtATime) {
   EXPECT_EQ(copy_event_count, 0);
 }
 
+TEST_F(AvailabilityZones, MaintenanceApprovesNoStopOfALastCopy) {
+  ClusterOptions options;
+  options.machines.assign(5, {{.stateless = true, .log = true, .storage = false}});
+  options.machines.resize(8, {kStorageOnly});
+  start_cluster(std::move(options));
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  const NodeInfo last_member = cluster->inspect().reports.at(get_node_id(*members.at(0))).node;
+  ASSERT_TRUE(configure({.maintenance = Maintenance{.zone = last_member.zone},
+                         .maintenance_span = 900 * kVersionsPerSecond,
+                         .request_id = 1})
+                  .is_ok());
+  ASSERT_TRUE(call_controller(CheckStopRequest{last_member}).is_ok());
+  const std::vector<NodeId> lost_nodes{get_node_id(*members.at(1)), get_node_id(*members.at(2))};
+  cut_power({members[1], members[2]});
+  ASSERT_TRUE(configure({.nodes_to_drain = lost_nodes}).is_ok());
+  run_transactions(15s);
+  EXPECT_TRUE(
+      call_controller(CheckStopRequest{last_member}).has_error(ErrorCode::operation_failed));
+}
+
+// The node restarts with its label after the placement, while the link check waits for it.
+TEST_F(AvailabilityZones, RecruitIsRecordedWithItsCurrentLabels) {
+  start_spread_cluster(make_options(9));
+  Process& lost_log = find_worker(RoleKind::log);
+  const std::string name = cluster->get_machine(lost_log).availability_zone;
+  const Process& controller = cluster->find_role(RoleKind::controller);
+  ProcessList candidates = list_members(name);
+  std::erase(candidates, &lost_log);
+  std::erase(candidates, &controller);
+  Process& other_log = find_role_outside(RoleKind::log, name);
+  get_network().delay_traffic(other_log, controller, 30ms);
+  call_on_event("recovery_progress", "phase recruit: waiting for the recruits", [&](Process&) {
+    get_world().call_after(5ms, [&] {
+      for (Process* node : candidates) {
+        cluster->set_availability_zone(std::stoul(cluster->get_machine(*node).zone.substr(1)),
+                                       "new");
+        node->restart();
+      }
+    });
+  });
+  lost_log.crash();
+  run_transactions(1s);
+  const ClusterSnapshot snapshot = cluster->inspect();
+  for (const RoleInstance& log : snapshot.view->get_generation().log_groups.at(0).replicas) {
+    EXPECT_EQ(log.node.availability_zone, snapshot.reports.at(log.node.id).node.availability_zone);
+  }
+}
+
 TEST_F(AvailabilityZones, MaintenanceIsRefusedIfItWouldStopTheCommits) {
   start_spread_cluster(
       {.machines = std::vector<MachineLayout>(6, {kAnyRole}), .availability_zone_count = 2});

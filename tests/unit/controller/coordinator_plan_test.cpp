@@ -36,6 +36,21 @@ TEST_F(CoordinatorPlanTest, GrowsIntoFurtherZonesOnly) {
   EXPECT_EQ(plan_members(), (std::set<NodeId>{1, 2, 3, 5, 6}));
 }
 
+TEST_F(CoordinatorPlanTest, ShrinksIfReplacementsWouldGiveAnAvailabilityZoneTheMajority) {
+  add_nodes(11);
+  for (auto& [id, report] : reports) {
+    report.node.availability_zone = fmt::format("az{}", id <= 9 ? id % 3 : 0);
+    if (id <= 9) state.coordinators.push_back(report.node);
+  }
+  silent_nodes = {1, 2};
+  run_for(options.coordinator_replacement_timeout + 1s);
+  state.coordinators = plan_coordinators(state, registry, options);
+  std::map<std::string, int> member_counts;
+  for (const NodeInfo& member : state.coordinators) ++member_counts[member.availability_zone];
+  EXPECT_EQ(member_counts, (std::map<std::string, int>{{"az0", 3}, {"az1", 2}, {"az2", 2}}));
+  EXPECT_EQ(plan_coordinators(state, registry, options), state.coordinators);
+}
+
 TEST_F(CoordinatorPlanTest, GrowthAwaitsAReportOfEachMember) {
   add_coordinators(4);
   run_for(options.tick_interval);

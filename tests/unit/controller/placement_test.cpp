@@ -18,6 +18,7 @@ class PlacementTest : public RegistryFixture {
     registry.set_log_groups(roles.log_groups);
     reconciler.emplace(registry, options, 0, random);
     reconciler->record_failed_nodes(nullptr);
+    reconciler->record_restricted_nodes(view);
     reconciler->update_replaceable_roles(view);
     std::map<NodeId, BootId> boot_ids;
     for (const PlacedRole& role : list_roles(roles.log_groups, roles.transaction_roles)) {
@@ -254,6 +255,39 @@ TEST_F(PlacementTest, ReturningNodeCausesARecoveryOnlyIfARoleLacksCpuTime) {
   EXPECT_FALSE(is_recovery_proposed_at(300ms, 4));
   EXPECT_FALSE(is_recovery_proposed_at(700ms, 5));
   EXPECT_TRUE(is_recovery_proposed_at(700ms, 4));
+}
+
+// The greedy placement may find a cheaper arrangement of the same nodes after any recovery.
+TEST_F(PlacementTest, RearrangementOfTheSameNodesCausesNoRecovery) {
+  add_nodes(4);
+  start_generation();
+  const NodeInfo log_node = view.get_generation().log_groups.front().replicas.front().node;
+  TransactionRoles& roles = view.transaction_roles;
+  ASSERT_NE(roles.sequencer.node, log_node);
+  roles.sequencer.node = roles.commit_proxies.at(0).node = roles.resolvers.at(0).node = log_node;
+  EXPECT_FALSE(is_recovery_proposed_within(10s));
+  add_node(kStateless);
+  EXPECT_TRUE(is_recovery_proposed_within(10s));
+}
+
+TEST_F(PlacementTest, NoLinkFaultPutsAllLogsIntoOneAvailabilityZone) {
+  add_nodes(9);
+  std::vector<NodeInfo> coordinators;
+  for (auto& [id, report] : reports) {
+    report.node.availability_zone = fmt::format("az{}", id % 3);
+    report.is_link_slow = id % 3 != 0;
+    coordinators.push_back(report.node);
+  }
+  registry.set_coordinators(coordinators);
+  run_for(options.tick_interval);
+  registry.record_link_faults({1, 2, 4, 5, 7, 8});
+  start_generation();
+  EXPECT_NE(get_log_nodes(), (std::set<NodeId>{3, 6, 9}));
+}
+
+TEST_F(PlacementTest, SpellingsOfOneZoneHoldOneLog) {
+  for (const char* zone : {"db1", "DB1", "db1\r", "db2"}) add_node({}, zone);
+  EXPECT_TRUE(place_generation().has_error(ErrorCode::unavailable));
 }
 
 TEST_F(PlacementTest, DefaultLayoutRecoversOnlyForAStrictImprovement) {

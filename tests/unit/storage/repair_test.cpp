@@ -82,6 +82,21 @@ TEST_P(StorageRepair, RebuildAsksAReleasedMemberLast) {
   }
 }
 
+TEST_P(StorageRepair, RebuildAsksAHungSourceOnlyOnce) {
+  trim_logs();
+  const size_t first_source = std::ranges::min(
+      {0, 1}, {}, [&](size_t index) { return nodes_[index].info.id ^ nodes_[4].info.id; });
+  size_t failure_count = 0;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    if (event.name == "storage_copy_failed") ++failure_count;
+  });
+  nodes_[first_source].process->stall_disk(60s);
+  assign_members(kTeam, {0, 1, 4});
+  world_.run_for(30s);
+  EXPECT_TRUE(nodes_[4].role->get_progress().has_complete_copy);
+  EXPECT_EQ(failure_count, 1);
+}
+
 TEST_P(StorageRepair, OldDiskIsRebuiltAndNeverServesStaleData) {
   const simulator::DiskImage old_disk = nodes_[0].process->snapshot_disk();
   set("a", "1");

@@ -151,6 +151,43 @@ void shrink_spread_set(const ClusterState& state, const NodeRegistry& registry,
   members.erase(members.begin() + (removed - nodes.begin()));
 }
 
+std::vector<NodeInfo>::const_iterator find_most_colocated_node(const std::vector<NodeInfo>& nodes) {
+  return std::ranges::max_element(
+      nodes, {}, [&](const NodeInfo& node) { return count_colocated_members(nodes, node); });
+}
+
+// Returns how many failures a majority of `nodes` survives, up to `max_count`, if the first one is
+// that of an availability zone and the others are those of zones.
+size_t count_tolerated_failures(const std::vector<NodeInfo>& nodes, size_t max_count) {
+  const size_t lost_count = count_colocated_members(nodes, *find_most_colocated_node(nodes)) + 1;
+  const size_t minority_size = (nodes.size() - 1) / 2;
+  return lost_count > minority_size ? 0 : std::min(1 + minority_size - lost_count, max_count);
+}
+
+// Replacements come from wherever nodes are left. Fewer members of a large availability zone may
+// then tolerate its loss although the whole set does not.
+void shrink_skewed_set(const ClusterConfiguration& configuration, const NodeRegistry& registry,
+                       std::vector<NodeInfo>& members) {
+  std::vector<NodeInfo> nodes = list_current_nodes(members, registry);
+  const auto is_live_and_labelled = [&](const NodeInfo& node) {
+    return registry.is_alive(node.id) && !node.availability_zone.empty();
+  };
+  if (!std::ranges::all_of(nodes, is_live_and_labelled)) return;
+  const size_t max_count = configuration.replica_count - 1;
+  while (nodes.size() > 2 * configuration.replica_count - 1) {
+    nodes.erase(find_most_colocated_node(nodes));
+    if (nodes.size() % 2 == 0 ||
+        count_tolerated_failures(nodes, max_count) <=
+            count_tolerated_failures(list_current_nodes(members, registry), max_count)) {
+      continue;
+    }
+    CIRRUS_PROBE("the coordinators shrink to tolerate the loss of an availability zone");
+    std::erase_if(members, [&](const NodeInfo& member) {
+      return std::ranges::count(nodes, member.id, &NodeInfo::id) == 0;
+    });
+  }
+}
+
 }  // namespace
 
 std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeRegistry& registry,
@@ -199,6 +236,7 @@ std::vector<NodeInfo> plan_coordinators(const ClusterState& state, const NodeReg
 
   keep_unsound_members(state, registry, options, std::move(unsound_members), members);
   shrink_spread_set(state, registry, options, members);
+  shrink_skewed_set(configuration, registry, members);
   for (const NodeInfo& member : redundant_members) {
     if (members.size() < configuration.replica_count) members.push_back(member);
   }

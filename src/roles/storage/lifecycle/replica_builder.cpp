@@ -132,6 +132,8 @@ Task<> ReplicaBuilder::copy_from_source(NodeInfo source) {
       deadline = now + (progress.is_resuming() ? kResumeTimeout
                                                : std::min(now - start_time, kResumeTimeout));
     }
+    // A source whose disk hangs takes a whole timeout to send nothing.
+    if (!progress.has_partial_copy()) co_return;
     if (stored.has_error(ErrorCode::data_corrupt) || now + kMaxRebuildDelay > deadline) co_return;
     co_await sleep_for(kMaxRebuildDelay);
   }

@@ -10,9 +10,9 @@ namespace {
 
 constexpr size_t kMaxTransferCount = 2;
 
-// Of the files that a receiver gets from a checkpoint, the next one should lack at most one in this
-// many.
-constexpr size_t kFilesPerObsoleteFile = 4;
+// Of the bytes that a receiver gets from a checkpoint, the next one should lack at most one in this
+// many. A count of files would not do, because one compacted table may hold most of the data.
+constexpr uint64_t kBytesPerObsoleteByte = 4;
 
 // One read at a time would limit a transfer by the latency of the disk.
 constexpr size_t kMaxPendingReadCount = 3;
@@ -98,6 +98,7 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
     co_return names.get_error();
   }
   std::set<std::string> missing_names(names->begin(), names->end());
+  uint64_t obsolete_bytes = 0;
   for (const FileFingerprint& held : held_files) {
     const auto comparison = disk.run(
         DiskLane::storage_background, [&file_system = disk.get_file_system(), directory, held] {
@@ -105,28 +106,30 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
           return own.is_ok() && *own == held;
         });
     const bool is_equal = co_await comparison;
+    if (!is_equal) obsolete_bytes += held.byte_count;
     if (is_equal && missing_names.erase(held.name) > 0) writer.write({held.name, {}, true});
   }
   const Instant expiry_time = state_.get_runtime().get_time() + state_.options.checkpoint_lifetime;
-  const size_t obsolete_count = held_files.size() + missing_names.size() - names->size();
-  for (size_t sent_count = 0; const std::string& name : missing_names) {
-    if (sent_count++ > kFilesPerObsoleteFile * obsolete_count &&
+  for (uint64_t sent_bytes = 0; const std::string& name : missing_names) {
+    if (sent_bytes > kBytesPerObsoleteByte * obsolete_bytes &&
         state_.get_runtime().get_time() > expiry_time) {
       CIRRUS_PROBE("a checkpoint expires during its transfer");
       co_return make_error(ErrorCode::timed_out,
                            "the checkpoint has expired; resume from a new one");
     }
-    const Status status = co_await send_file(directory, name, writer);
-    if (status.has_error(ErrorCode::io_error)) {
+    const Result<uint64_t> file_bytes = co_await send_file(directory, name, writer);
+    if (file_bytes.has_error(ErrorCode::io_error)) {
       state_.context.transport.send(state_.context.node.get_storage_endpoint(),
                                     SuspectDamageMessage{});
     }
-    CIRRUS_CO_RETURN_IF_ERROR(status);
+    CIRRUS_CO_RETURN_IF_ERROR(file_bytes);
+    sent_bytes += *file_bytes;
   }
   co_return Status();
 }
 
-Task<Status> CheckpointSender::send_file(std::string directory, std::string name, Writer& writer) {
+Task<Result<uint64_t>> CheckpointSender::send_file(std::string directory, std::string name,
+                                                   Writer& writer) {
   Disk& disk = state_.get_runtime().get_disk();
   const auto opening =
       disk.run(DiskLane::storage_background,
@@ -138,7 +141,7 @@ Task<Status> CheckpointSender::send_file(std::string directory, std::string name
   const std::shared_ptr<File> file = *std::move(opened);
   const size_t chunk_bytes = state_.options.checkpoint_chunk_bytes;
   std::deque<Future<Result<Bytes>>> reads;
-  for (uint64_t offset = 0;; reads.pop_front()) {
+  for (uint64_t offset = 0, sent_bytes = 0;; reads.pop_front()) {
     // Many files have only one chunk.
     for (const size_t count = offset == 0 ? 1 : kMaxPendingReadCount; reads.size() < count;
          offset += chunk_bytes) {
@@ -151,8 +154,9 @@ Task<Status> CheckpointSender::send_file(std::string directory, std::string name
     co_await state_.transfers.wait_for_bytes(data->size());
     const Status receiver_status = co_await wait_for_receiver(writer);
     CIRRUS_CO_RETURN_IF_ERROR(receiver_status);
+    sent_bytes += data->size();
     writer.write({name, *std::move(data)});
-    if (is_last) co_return Status();
+    if (is_last) co_return sent_bytes;
   }
 }
 

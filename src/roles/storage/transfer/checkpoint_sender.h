@@ -27,7 +27,8 @@ class CheckpointSender {
   Task<Status> remove_checkpoint(std::string directory);
   Task<Status> send_checkpoint(std::string directory, std::vector<FileFingerprint> held_files,
                                Writer& writer);
-  Task<Status> send_file(std::string directory, std::string name, Writer& writer);
+  // Returns the size of the file.
+  Task<Result<uint64_t>> send_file(std::string directory, std::string name, Writer& writer);
 
   ReplicaState& state_;
   std::multiset<Version> retained_versions_;

@@ -21,7 +21,10 @@ class RebuildProgress {
     failed_attempts_ = earlier.failed_attempts_;
   }
 
-  void record_held_files(size_t file_count) { is_resuming_ = file_count > 0 && !has_failed_; }
+  void record_held_files(size_t file_count) {
+    has_partial_copy_ = file_count > 0;
+    is_resuming_ = has_partial_copy_ && !has_failed_;
+  }
 
   // Requires: the attempt has written no bytes yet.
   void record_reused_bytes(uint64_t byte_count) {
@@ -31,6 +34,7 @@ class RebuildProgress {
 
   void record_written_bytes(uint64_t byte_count, Instant now) {
     attempt_.end_offset += byte_count;
+    has_partial_copy_ |= byte_count > 0;
     if (byte_count > 0 && try_to_count_progress()) progress_time_ = now;
   }
 
@@ -57,6 +61,9 @@ class RebuildProgress {
 
   // Whether the latest attempt was the first one, and found the files of an earlier rebuild.
   bool is_resuming() const { return is_resuming_; }
+
+  // Whether the latest attempt has found or written any part of a checkpoint.
+  bool has_partial_copy() const { return has_partial_copy_; }
 
  private:
   static constexpr ptrdiff_t kMaxPassCount = 3;
@@ -85,6 +92,7 @@ class RebuildProgress {
   std::optional<Instant> progress_time_;
   bool has_failed_ = false;
   bool is_resuming_ = false;
+  bool has_partial_copy_ = false;
 };
 
 }  // namespace cirrus::storage
