@@ -14,6 +14,28 @@ bool is_pass_complete(const Manifest& manifest, const RunningPass& pass) {
          manifest.time_samples.back().version == manifest.end_version;
 }
 
+// Converts `sample` from the cluster's time to the chain's, where it follows `previous`.
+TimeSample convert_sample(TimeSample sample, const TimeSample& previous, ChainState& state) {
+  constexpr Duration kMaxRegression = 250ms;
+  constexpr size_t kMaxWallOffsetCount = 64;
+  const UnixTime min_time = previous.time + 1us;
+  if (!sample.is_estimated && min_time - (sample.time + state.time_shift) > kMaxRegression) {
+    state.time_shift = min_time - sample.time;
+  }
+  sample.time += state.time_shift;
+  sample.wall_offset -= state.time_shift;
+  sample.uncertainty += std::max<Duration>(min_time - sample.time, 0s);
+  sample.time = std::max(sample.time, min_time);
+  if (sample.wall_offset != previous.wall_offset) {
+    std::vector<Duration>& offsets = state.earlier_wall_offsets;
+    std::erase(offsets, previous.wall_offset);
+    offsets.push_back(previous.wall_offset);
+    std::erase(offsets, sample.wall_offset);
+    if (offsets.size() > kMaxWallOffsetCount) offsets.erase(offsets.begin());
+  }
+  return sample;
+}
+
 }  // namespace
 
 Manifest continue_chain(const Manifest& previous) {
@@ -31,6 +53,9 @@ Manifest restart_chain(const std::optional<Manifest>& previous, Version version,
   Manifest manifest = previous.has_value() ? continue_chain(*previous) : Manifest{};
   manifest.begin_version = version;
   manifest.end_version = version;
+  if (previous.has_value()) {
+    sample = convert_sample(sample, previous->time_samples.back(), manifest.state);
+  }
   manifest.time_samples = {sample};
   manifest.layout = std::move(layout);
   manifest.state.completed_pass.reset();
@@ -52,7 +77,7 @@ void add_time_sample(Manifest& manifest, TimeSample sample) {
   CIRRUS_ASSERT(sample.version <= manifest.end_version);
   std::vector<TimeSample>& samples = manifest.time_samples;
   if (sample.version < samples.back().version) return;
-  sample.time = std::max(sample.time, samples.back().time + 1us);
+  sample = convert_sample(sample, samples.back(), manifest.state);
   // Of consecutive samples with one version, only the first and the last carry information.
   if (samples.size() > 1 && sample.version == samples[samples.size() - 2].version) {
     samples.pop_back();
@@ -120,6 +145,7 @@ void finish_manifest(Manifest& manifest) {
   window.last_sequence = manifest.sequence;
   window.latest_version = manifest.end_version;
   window.latest_time = manifest.get_end_time();
+  window.latest_wall_offset = manifest.time_samples.back().wall_offset;
 }
 
 void shorten_windows(ChainState& state, const CompletedPass& first_pass) {

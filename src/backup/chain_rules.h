@@ -22,7 +22,8 @@ Manifest restart_chain(const std::optional<Manifest>& previous, Version version,
 Version choose_end_version(Version begin_version, Version committed_version,
                            const ClusterState& state);
 
-// Keeps the times and the versions in order, whatever the clocks do.
+// Keeps the times and the versions in order, whatever the clocks do. Here and in restart_chain(),
+// `sample` has the cluster's time.
 void add_time_sample(Manifest& manifest, TimeSample sample);
 
 // A pass is due after `max_interval`, or after `min_interval` once the mutations exceed its size.

@@ -4,8 +4,13 @@
 
 namespace cirrus::backup {
 
+TimeSample ExportWriter::make_time_sample(Version version) const {
+  return {repository_.get_runtime().read_wall_clock() - wall_offset_, version, wall_offset_};
+}
+
 Task<Status> ExportWriter::write_step(TenantCopyStep step) {
   if (!manifest_.has_value()) {
+    tenant_ = step.cursor.tenant.value_or(tenant_);
     Result<Manifest> first = co_await write_first_manifest(step.cursor);
     CIRRUS_CO_RETURN_IF_ERROR(first);
     manifest_ = *std::move(first);
@@ -13,7 +18,11 @@ Task<Status> ExportWriter::write_step(TenantCopyStep step) {
   Manifest manifest = continue_chain(*manifest_);
   manifest.end_version = step.cursor.version;
   manifest.history = step.cursor.history;
-  add_time_sample(manifest, {repository_.get_runtime().read_wall_clock(), manifest.end_version});
+  add_time_sample(manifest, make_time_sample(manifest.end_version));
+  if (step.cursor.tenant.has_value() && serialize(*step.cursor.tenant) != serialize(tenant_)) {
+    tenant_ = *step.cursor.tenant;
+    manifest.catalog_changes.push_back({.version = manifest.end_version, .tenant = tenant_});
+  }
   Status status = co_await write_mutations(step.mutations, manifest);
   if (status.is_ok()) status = co_await write_page(step, manifest);
   CIRRUS_CO_RETURN_IF_ERROR(status);
@@ -25,8 +34,8 @@ Task<Status> ExportWriter::write_step(TenantCopyStep step) {
 Task<Result<Manifest>> ExportWriter::write_first_manifest(const TenantCopyCursor& cursor) {
   const Result<std::optional<Manifest>> previous = co_await repository_.read_newest_manifest();
   CIRRUS_CO_RETURN_IF_ERROR(previous);
-  Manifest manifest = restart_chain(
-      *previous, cursor.version, {repository_.get_runtime().read_wall_clock(), cursor.version}, {});
+  Manifest manifest =
+      restart_chain(*previous, cursor.version, make_time_sample(cursor.version), {});
   manifest.history = cursor.history;
   DataObjectBuilder builder;
   builder.add_block(kNoTenant, serialize(Catalog{cursor.version, {tenant_}}));

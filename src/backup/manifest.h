@@ -28,10 +28,17 @@ struct HistoryMark {
 };
 
 // `version` was a read version shortly before `time`, so it includes no commit after `time`.
+//
+// The times of a chain only rise, and skip the steps of the wall clocks, so that they measure ages.
 struct TimeSample {
   UnixTime time{};
   Version version = 0;
-  CIRRUS_FIELDS((1, time), (2, version));
+  Duration wall_offset{};     // What the median wall clock showed, minus `time`.
+  Duration uncertainty{};     // `time` may be late by this much.
+  bool is_estimated = false;  // The time is good for an age, but cannot select a version.
+  CIRRUS_FIELDS((1, time), (2, version), (3, wall_offset), (4, uncertainty), (5, is_estimated));
+
+  UnixTime get_wall_time() const { return time + wall_offset; }
 };
 
 // Exactly one of the optional fields is set.
@@ -74,10 +81,13 @@ struct Window {
   SequenceNumber last_sequence = 0;
   Version latest_version = 0;
   UnixTime latest_time{};
-  CIRRUS_FIELDS((1, first_pass), (2, last_sequence), (3, latest_version), (4, latest_time));
+  Duration latest_wall_offset{};
+  CIRRUS_FIELDS((1, first_pass), (2, last_sequence), (3, latest_version), (4, latest_time),
+                (80, latest_wall_offset));
 
   RestorableWindow get_bounds() const {
-    return {first_pass.end.version, latest_version, first_pass.end.time, latest_time};
+    return {first_pass.end.version, latest_version, first_pass.end.get_wall_time(),
+            latest_time + latest_wall_offset};
   }
 };
 
@@ -104,8 +114,13 @@ struct ChainState {
   SequenceNumber oldest_sequence = 0;  // Retention has deleted all earlier manifests.
   // Retention will remove the versions before the end of this pass, so a status omits them already.
   std::optional<CompletedPass> announced_first_pass;
+  // The chain's time minus the cluster's. It grows when the cluster's time is set back.
+  Duration time_shift{};
+  // The last distinct values of TimeSample::wall_offset before the current one, oldest first.
+  std::vector<Duration> earlier_wall_offsets;
   CIRRUS_FIELDS((1, windows), (2, completed_pass), (3, running_pass), (4, bytes_since_pass),
-                (5, oldest_sequence), (6, announced_first_pass));
+                (5, oldest_sequence), (6, announced_first_pass), (80, time_shift),
+                (81, earlier_wall_offsets));
 };
 
 // It has every committed mutation and change of tenants in (begin_version, end_version], once. The

@@ -8,50 +8,99 @@
 namespace cirrus::backup {
 namespace {
 
-bool contains_point(const RestorableWindow& window, const RestorePoint& point) {
-  if (point.time.has_value()) {
-    return window.earliest_time <= *point.time && *point.time <= window.latest_time;
-  }
-  const Version version = point.version.value_or(window.latest_version);
-  return window.earliest_version <= version && version <= window.latest_version;
-}
-
-Result<Window> find_window(std::span<const Window> windows, const RestorePoint& point) {
+Error make_window_error(std::span<const Window> windows, const std::string& point) {
   constexpr size_t kMaxListedWindowCount = 10;
-  if (windows.empty()) {
-    return make_error(ErrorCode::not_restorable,
-                      "the first snapshot pass is not complete; check `cirruskv backup status`, or "
-                      "repeat the export");
-  }
-  for (const Window& window : windows | std::views::reverse) {
-    if (contains_point(window.get_bounds(), point)) return window;
-  }
   std::string listing;
   for (const Window& window : windows.last(std::min(windows.size(), kMaxListedWindowCount))) {
     listing += (listing.empty() ? "" : "; ") + describe_window(window.get_bounds());
   }
-  return make_error(ErrorCode::not_restorable, "{} is outside the restorable window{}: {}",
-                    point.time.has_value() ? "time " + format_time(*point.time)
-                                           : fmt::format("version {}", point.version.value_or(0)),
+  return make_error(ErrorCode::not_restorable, "{} is outside the restorable window{}: {}", point,
                     windows.size() > 1 ? "s" : "", listing);
 }
 
-// Fails if the last sample up to `time` is stale, because the commits between it and the next
-// sample may lie on either side of `time`.
-Result<Version> find_version_at(std::span<const TimeSample> samples, UnixTime time) {
+struct WindowVersion {
+  Window window;
+  Version version = 0;
+};
+
+Result<WindowVersion> find_window(std::span<const Window> windows, std::optional<Version> version) {
+  if (!version.has_value()) return WindowVersion{windows.back(), windows.back().latest_version};
+  for (const Window& window : windows | std::views::reverse) {
+    if (window.first_pass.end.version <= *version && *version <= window.latest_version) {
+      return WindowVersion{window, *version};
+    }
+  }
+  return make_window_error(windows, fmt::format("version {}", *version));
+}
+
+// The samples around a time of the chain.
+struct TimeMatch {
+  Window window;
+  UnixTime time{};
+  TimeSample previous;
+  TimeSample next;  // The same as `previous` at the end of the samples.
+};
+
+// Empty unless a window has a moment at which the wall clocks showed `wall_time`, and were
+// `wall_offset` from the chain's time.
+Task<Result<std::optional<TimeMatch>>> match_time(const Repository& repository,
+                                                  std::span<const Window> windows,
+                                                  UnixTime wall_time, Duration wall_offset) {
+  const UnixTime time = wall_time - wall_offset;
+  for (const Window& window : windows | std::views::reverse) {
+    if (time < window.first_pass.end.time || time > window.latest_time) continue;
+    const Result<Manifest> manifest = co_await repository.find_manifest(
+        window, [time](const Manifest& probed) { return probed.get_end_time() >= time; });
+    CIRRUS_CO_RETURN_IF_ERROR(manifest);
+    const std::vector<TimeSample>& samples = manifest->time_samples;
+    const auto next = std::ranges::upper_bound(samples, time, {}, &TimeSample::time);
+    const TimeSample& previous = next == samples.begin() ? *next : *std::prev(next);
+    if (previous.wall_offset != wall_offset) break;
+    co_return TimeMatch{window, time, previous, next == samples.end() ? previous : *next};
+  }
+  co_return std::optional<TimeMatch>();
+}
+
+// Fails if the last sample up to the time is stale or inexact, because the commits between it and
+// the next sample may lie on either side of that time.
+Result<WindowVersion> find_version_at(const TimeMatch& match) {
   constexpr Duration kMaxSampleAge = 250ms;
-  const auto next = std::ranges::upper_bound(samples, time, {}, &TimeSample::time);
-  if (next == samples.begin()) return Version{0};
-  const TimeSample& previous = *std::prev(next);
-  if (next == samples.end() || next->version == previous.version ||
-      time - previous.time <= kMaxSampleAge) {
-    return previous.version;
+  const auto& [window, time, previous, next] = match;
+  const bool is_recent = time - previous.time + previous.uncertainty <= kMaxSampleAge;
+  const bool is_idle =
+      next.version == previous.version && !next.is_estimated && next.uncertainty <= kMaxSampleAge;
+  if (!previous.is_estimated && (is_recent || is_idle)) {
+    return WindowVersion{window, std::max(window.first_pass.end.version, previous.version)};
   }
   return make_error(ErrorCode::not_restorable,
-                    "the backup has no version for time {}, because a failure has interrupted its "
-                    "time samples; use --version with one of the {}",
-                    format_time(time),
-                    describe_window({previous.version, next->version, previous.time, next->time}));
+                    "the backup has no version for time {}, because a failure or a wrong clock has "
+                    "interrupted its time samples; use --version with one of the {}",
+                    format_time(time + previous.wall_offset),
+                    describe_window({previous.version, next.version, previous.get_wall_time(),
+                                     next.get_wall_time()}));
+}
+
+// After a backward step, the wall clocks have shown some times twice. Their last setting counts.
+Task<Result<WindowVersion>> resolve_time(const Repository& repository, const Manifest& newest,
+                                         UnixTime wall_time) {
+  const std::vector<Window>& windows = newest.state.windows;
+  Result<std::optional<TimeMatch>> match =
+      co_await match_time(repository, windows, wall_time, newest.time_samples.back().wall_offset);
+  CIRRUS_CO_RETURN_IF_ERROR(match);
+  if (match->has_value()) co_return find_version_at(**match);
+  std::vector<TimeMatch> matches;
+  for (const Duration wall_offset : newest.state.earlier_wall_offsets) {
+    match = co_await match_time(repository, windows, wall_time, wall_offset);
+    CIRRUS_CO_RETURN_IF_ERROR(match);
+    if (match->has_value()) matches.push_back(**match);
+  }
+  if (matches.empty()) co_return make_window_error(windows, "time " + format_time(wall_time));
+  if (matches.size() == 1) co_return find_version_at(matches.front());
+  co_return make_error(ErrorCode::not_restorable,
+                       "the coordinators' clocks have shown time {} more than once, at versions {} "
+                       "and {}; use --version",
+                       format_time(wall_time), matches.front().previous.version,
+                       matches.back().previous.version);
 }
 
 void apply_change(const CatalogChange& change, std::map<TenantId, CatalogTenant>& tenants,
@@ -74,22 +123,21 @@ std::string describe_window(const RestorableWindow& window) {
 Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoint point) {
   const Result<std::optional<Manifest>> newest = co_await repository.read_newest_manifest();
   CIRRUS_CO_RETURN_IF_ERROR(newest);
-  const Result<Window> window = find_window(newest->value_or(Manifest{}).state.windows, point);
-  CIRRUS_CO_RETURN_IF_ERROR(window);
-
-  Version version = point.version.value_or(window->latest_version);
-  if (point.time.has_value()) {
-    const Result<Manifest> manifest = co_await repository.find_manifest(
-        *window, [&](const Manifest& probed) { return probed.get_end_time() >= *point.time; });
-    CIRRUS_CO_RETURN_IF_ERROR(manifest);
-    const Result<Version> sampled_version = find_version_at(manifest->time_samples, *point.time);
-    CIRRUS_CO_RETURN_IF_ERROR(sampled_version);
-    version = std::max(window->first_pass.end.version, *sampled_version);
+  if (!newest->has_value() || (*newest)->state.windows.empty()) {
+    co_return make_error(ErrorCode::not_restorable,
+                         "the first snapshot pass is not complete; check `cirruskv backup status`, "
+                         "or repeat the export");
   }
+  Result<WindowVersion> selection = find_window((*newest)->state.windows, point.version);
+  if (point.time.has_value()) selection = co_await resolve_time(repository, **newest, *point.time);
+  CIRRUS_CO_RETURN_IF_ERROR(selection);
+  const Version version = selection->version;
 
   Result<Manifest> manifest = co_await repository.find_manifest(
-      *window, [&](const Manifest& probed) { return probed.end_version >= version; });
+      selection->window, [&](const Manifest& probed) { return probed.end_version >= version; });
   CIRRUS_CO_RETURN_IF_ERROR(manifest);
+  const Duration wall_offset =
+      manifest->time_samples.back().wall_offset + manifest->state.time_shift;
   const SequenceNumber last_sequence = manifest->sequence;
   if (manifest->end_version > version) {
     // A pass that has completed with the manifest may have pages above `version`.
@@ -101,7 +149,23 @@ Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoin
     co_return make_error(ErrorCode::data_corrupt, "manifest {} has no snapshot pass for version {}",
                          manifest->sequence, version);
   }
-  co_return RestorePlan{version, *pass, last_sequence};
+  co_return RestorePlan{version, *pass, last_sequence, selection->window.get_bounds().latest_time,
+                        wall_offset};
+}
+
+Task<Error> explain_read_error(const Repository& repository, RestorePlan plan, Error error) {
+  if (error.code != ErrorCode::file_not_found) co_return error;
+  const Result<std::optional<Manifest>> newest = co_await repository.read_newest_manifest();
+  if (!newest.is_ok() || !newest->has_value()) co_return error;
+  const std::vector<Window>& windows = (*newest)->state.windows;
+  if (windows.empty() || windows.front().first_pass.first_sequence <= plan.pass.first_sequence) {
+    co_return error;
+  }
+  co_return make_error(ErrorCode::not_restorable,
+                       "the retention of the backup's own cluster has deleted the objects of "
+                       "version {} during the restore; raise it or stop that backup, and restore "
+                       "version {} or a later one",
+                       plan.version, windows.front().first_pass.end.version);
 }
 
 Task<Result<TenantCatalog>> read_catalog(const Repository& repository, RestorePlan plan) {

@@ -28,11 +28,16 @@ struct RestorePlan {
   Version version = 0;
   CompletedPass pass;
   SequenceNumber last_sequence = 0;
+  UnixTime window_end_time{};  // By the wall clocks.
+  Duration wall_offset{};      // That of the source's ClockState, which its deadlines lack.
 };
 
 // Fails with not_restorable, and then lists the windows or the time samples around the point. If
 // windows of several incarnations contain the point, it uses the newest.
 Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoint point);
+
+// Returns not_restorable if retention has caused `error` in a read for `plan`, or else `error`.
+Task<Error> explain_read_error(const Repository& repository, RestorePlan plan, Error error);
 
 Task<Result<TenantCatalog>> read_catalog(const Repository& repository, RestorePlan plan);
 

@@ -21,8 +21,9 @@ struct TenantCopyCursor {
   Version version = 0;
   HistoryMark history;  // Of `version`.
   Bytes next_key;
-  std::vector<OwnedRange> owners;  // Of all the tenant's keys, at `version`.
-  CIRRUS_FIELDS((1, version), (2, history), (3, next_key), (4, owners));
+  std::vector<OwnedRange> owners;       // Of all the tenant's keys, at `version`.
+  std::optional<CatalogTenant> tenant;  // At `version`. Absent from version 0.4.0.
+  CIRRUS_FIELDS((1, version), (2, history), (3, next_key), (4, owners), (5, tenant));
 };
 
 // Keys are relative. No mutation affects a key of `rows`.

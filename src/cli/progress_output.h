@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "backup/time_format.h"
 #include "base/error.h"
 #include "restore/restore_options.h"
 #include "runtime/combinators.h"
@@ -36,6 +37,20 @@ inline std::string describe_written_bytes(const RestoreProgress& progress) {
   if (progress.skipped_bytes == 0) return text;
   return fmt::format("{}, {} kept from an earlier command", text,
                      format_megabytes(progress.skipped_bytes));
+}
+
+// Prints what the operator must know about the new tenants. `now` is by the wall clock.
+inline void print_restore_notes(const RestoreProgress& progress, UnixTime now) {
+  if (progress.latest_time.has_value()) {
+    fmt::print("That is the state of {}, which is {} s old.\n",
+               backup::format_time(*progress.latest_time),
+               std::max<Duration>(now - *progress.latest_time, 0s) / 1s);
+  }
+  if (progress.has_deadlines) {
+    fmt::print(
+        "Expiry is suspended, for new keys too, until you run `cirruskv tenant resume-expiry`{}.\n",
+        progress.tenant_count > 1 ? " for each tenant that `cirruskv status` names" : "");
+  }
 }
 
 }  // namespace cirrus::cli

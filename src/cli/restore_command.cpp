@@ -50,6 +50,7 @@ Task<Status> run_restore(Database& database, RestoreRequest request) {
   if (request.new_name) subject += fmt::format(" as '{}'", escape_bytes(*request.new_name));
   fmt::print("Restored {} at version {}; {}.\n", subject, progress.version,
              describe_written_bytes(progress));
+  print_restore_notes(progress, database.get_runtime().read_wall_clock());
   co_return Status();
 }
 

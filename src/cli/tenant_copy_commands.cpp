@@ -88,6 +88,7 @@ Task<Status> run_copy(Database& database, const TenantCopyOptions& options, Copy
   CIRRUS_CO_RETURN_IF_ERROR(description);
   fmt::print("{} at version {}; {}.\n", *description, progress.version,
              describe_written_bytes(progress));
+  print_restore_notes(progress, database.get_runtime().read_wall_clock());
   co_return Status();
 }
 

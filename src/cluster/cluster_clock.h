@@ -1,35 +1,30 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
+#include "cluster/clock_measurement.h"
 #include "cluster/role.h"
 
 namespace cirrus {
 
-struct TimeBounds {
-  UnixTime earliest{};
-  UnixTime latest{};
-};
-
-// Bounds the median of `clock_count` clocks from the `readings` of some of them, whatever the
-// others show. Empty unless a majority has been read.
-std::optional<TimeBounds> bound_median(const std::vector<TimeBounds>& readings, size_t clock_count);
-
-// The cluster's time: the median wall clock of the coordinators, which are in distinct zones.
+// The cluster's time, by the clocks of the coordinators, which are in distinct zones.
 //
-// Invariant: a majority of those clocks shows at least `earliest`, and a majority at most `latest`.
-// So a minority of wrong clocks, this node's included, moves neither bound past the true time.
-// Between comparisons the time advances by this node's monotonic and wall clocks, while they agree.
-// It sends requests only while it is being read.
+// Invariant: both the median wall clock and the median elapsed time have reached `earliest`. So
+// neither a minority of wrong clocks, this node's included, nor a step of all wall clocks moves it
+// past the true time. Between comparisons the time advances by this node's monotonic and wall
+// clocks, while they agree. It sends requests only while it is being read.
 class ClusterClock {
  public:
   explicit ClusterClock(const RoleContext& context);
 
-  // Empty unless a recent comparison of the clocks has given narrow bounds. The call starts one.
+  // Empty unless a majority of the coordinators has answered recently. The call starts a
+  // comparison.
+  std::optional<ClockMeasurement> find_measurement();
+
+  // Also empty if that measurement is not certain.
   std::optional<TimeBounds> find_time();
 
-  // Continues the last successful comparison, however old it is. Empty before the first.
+  // Continues the last certain measurement, however old it is. Empty before the first.
   std::optional<UnixTime> extrapolate_latest_time() const;
 
   // Empty after `timeout`.
@@ -41,13 +36,21 @@ class ClusterClock {
     UnixTime wall{};
   };
 
+  struct Comparison {
+    ClockMeasurement measurement;
+    LocalTime time;
+  };
+
   LocalTime read_local_time() const;
+  // Empty if `comparison` is too old at `now`, or if the local clocks disagree about its age.
+  static std::optional<ClockMeasurement> extrapolate(const std::optional<Comparison>& comparison,
+                                                     LocalTime now);
+  void record_comparison(const Comparison& comparison);
   Task<> compare_clocks_while_used();
-  Task<std::optional<TimeBounds>> measure_time(Instant start_time);
 
   RoleContext context_;
-  std::optional<TimeBounds> bounds_;  // At `comparison_time_`.
-  LocalTime comparison_time_;
+  std::optional<Comparison> certain_comparison_;
+  std::optional<Comparison> uncertain_comparison_;
   bool is_used_ = false;  // Since the last comparison began.
   Condition used_;
   Condition outdated_;

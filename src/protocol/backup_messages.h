@@ -46,9 +46,10 @@ struct BackupStatus {
   uint64_t instance_id = 0;       // Of the cluster.
   uint64_t configuration_version =
       0;                            // Of the distributor's view, which may lag behind the register.
-  std::vector<RestoreId> restores;  // Those that have staging tenants.
+  std::vector<RestoreId> restores;  // Those that can be continued.
+  std::optional<Duration> wall_offset;  // See ClockState. Absent from version 0.4.0.
   CIRRUS_FIELDS((1, configuration), (2, progress), (3, committed_version), (4, instance_id),
-                (5, configuration_version), (6, restores));
+                (5, configuration_version), (6, restores), (80, wall_offset));
 };
 
 struct BackupStatusRequest {
@@ -81,7 +82,7 @@ struct BeginRestoreReply {
   CIRRUS_FIELDS((1, tenants));
 };
 
-// Creates a staging tenant for each name, and begins their lease. Fails with tenant_already_exists
+// Begins the lease, and creates a staging tenant for each name. Fails with tenant_already_exists
 // if a tenant has one of the names, except for the default tenant if `replaces_default_tenant`.
 struct BeginRestoreRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.begin_restore", rpc::Access::administrator};
@@ -91,11 +92,13 @@ struct BeginRestoreRequest {
   RestoreId restore = 0;
   std::vector<Bytes> names;
   bool replaces_default_tenant = false;
-  CIRRUS_FIELDS((1, restore), (2, names), (3, replaces_default_tenant));
+  std::optional<uint64_t> store_id;  // See RestoreLease.
+  CIRRUS_FIELDS((1, restore), (2, names), (3, replaces_default_tenant), (4, store_id));
 };
 
 // The distributor deletes the staging tenants of a restore whose lease has expired. Until then, a
-// repeated command continues it.
+// repeated command continues it. Fails with tenant_not_found after an expiry, or with
+// commit_unknown_result_fatal after a recovery that may have lost rows.
 struct RenewRestoreRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.renew_restore", rpc::Access::administrator};
   using Reply = rpc::Empty;
@@ -112,8 +115,15 @@ inline Error make_expired_lease_error() {
                     to_seconds(RenewRestoreRequest::kLeaseDuration));
 }
 
-// Gives the staging tenants their names and quotas, all or none. Fails with tenant_already_exists,
-// or with tenant_not_found after an expiry of the lease.
+// What the restore of a whole cluster replaces.
+struct ClusterReplacement {
+  TenantId default_tenant = 0;  // It was empty when the restore began; 0 if there was none.
+  TenantQuota default_quota;
+  CIRRUS_FIELDS((1, default_tenant), (2, default_quota));
+};
+
+// Gives the staging tenants their names and quotas, and applies `replacement`, all or nothing.
+// Fails with tenant_already_exists or tenant_not_empty, or as a renewal does.
 struct PublishRestoreRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.publish_restore",
                                           rpc::Access::administrator};
@@ -121,7 +131,8 @@ struct PublishRestoreRequest {
 
   RestoreId restore = 0;
   std::vector<RestoredTenant> tenants;
-  CIRRUS_FIELDS((1, restore), (2, tenants));
+  std::optional<ClusterReplacement> replacement;
+  CIRRUS_FIELDS((1, restore), (2, tenants), (3, replacement));
 };
 
 // Deletes the staging tenants with their rows. It has no effect on published tenants.

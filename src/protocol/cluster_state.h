@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/backup_configuration.h"
+#include "protocol/clock_state.h"
 #include "protocol/history.h"
 #include "protocol/recovery_plan.h"
 #include "protocol/team_suspension.h"
@@ -32,8 +33,11 @@ struct VersionLimits {
   friend bool operator==(const VersionLimits&, const VersionLimits&) = default;
 };
 
-// The highest ClusterConfiguration::min_version. It leaves versions for 146,000 years.
+// The highest version that an operator can request. It leaves versions for 146,000 years.
 constexpr Version kMaxAdvancedVersion = Version{1} << 62;
+// The highest ClusterConfiguration::min_version. A restore needs the versions of its source, which
+// may have passed kMaxAdvancedVersion.
+constexpr Version kMaxRestoredVersion = kMaxAdvancedVersion + kMaxAdvancedVersion / 2;
 
 constexpr uint32_t kMaxProxyCount = 64;
 constexpr uint32_t kMaxResolverCount = 32;
@@ -222,12 +226,15 @@ struct ClusterState {
   std::vector<Address> former_coordinators;
   // The sum of all jumps since disk format 3.
   Version skipped_version_count = 0;
+  ClockState clock;
+  // The id of the last restore from disk snapshots. See TenantInfo::is_expiry_active().
+  IncarnationId expiry_suspension_id = 0;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
                        (13, unused_data_holders), (37, drained_node_locations),
                        (17, team_suspension), (61, recovery_plan), (31, accepted_loss_version),
                        (53, conflicting_coordinators), (71, former_coordinators),
-                       (30, skipped_version_count));
+                       (30, skipped_version_count), (80, clock), (81, expiry_suspension_id));
 
   // A clock that runs while the cluster commits. Requires: `version` is of the last generation.
   int64_t get_service_seconds(Version version) const {

@@ -138,10 +138,16 @@ struct ControllerStatus {
   uint64_t tenant_count = 0;
 
   std::optional<ControllerTime> time;  // Absent from version 0.2.0.
+
+  // How far the coordinators' median wall clock is ahead of the elapsed time, if they disagree.
+  std::optional<Duration> clock_disagreement;
+  uint64_t suspended_tenant_count = 0;        // Of those in ExpiryState::suspended.
+  std::vector<Bytes> suspended_tenant_names;  // The first few.
   CIRRUS_FIELDS((1, address), (2, recovery), (3, view), (4, nodes),
                 (40, awaited_availability_zones), (41, spare_storage_count), (5, committed_version),
                 (6, planned_coordinator_count), (7, metadata_position), (8, teams),
-                (9, tenant_count), (13, time));
+                (9, tenant_count), (13, time), (80, clock_disagreement),
+                (81, suspended_tenant_count), (82, suspended_tenant_names));
 };
 
 struct ControllerStatusRequest {

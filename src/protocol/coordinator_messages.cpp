@@ -28,6 +28,7 @@ void RegisterValue::mark_restored(IncarnationId id) {
     membership.number += kMembershipsPerEpoch;
   }
   lineage.begin_incarnation(id, IncarnationCause::restore);
+  state.expiry_suspension_id = id;
   state.conflicting_coordinators.clear();
 }
 

@@ -33,6 +33,7 @@ class Metadata::Update {
     }
     const TenantInfo* previous = metadata_.find_tenant(tenant.id);
     if (previous != nullptr && previous->name != tenant.name) {
+      tenant.publication_version = commit_version_;
       erase_tenant(*previous);
       metadata_.put_tenant(tenant);
       return metadata_.tenant_map_history_.record_rename(commit_version_, tenant.name);
@@ -149,6 +150,7 @@ class Metadata::Update {
     metadata_.restricted_tenants_.erase(tenant.name);
     metadata_.tenants_with_feeds_.erase(tenant.name);
     metadata_.expiring_tenants_.erase(tenant.name);
+    metadata_.suspended_tenants_.erase(tenant.name);
     metadata_.tenants_.erase(id);
   }
 
@@ -218,6 +220,13 @@ bool Metadata::put_tenant(const TenantInfo& tenant) {
   }
   if (tenant.expiry == ExpiryState::active) {
     expiring_tenants_.insert_or_assign(tenant.name, tenant.id);
+  } else {
+    expiring_tenants_.erase(tenant.name);
+  }
+  if (tenant.expiry == ExpiryState::suspended && !is_staging_name(tenant.name)) {
+    suspended_tenants_.insert_or_assign(tenant.name, tenant.id);
+  } else {
+    suspended_tenants_.erase(tenant.name);
   }
   if (!tenants_.insert_or_assign(tenant.id, tenant)) return false;
   const bool is_name_new = tenant_names_.insert_or_assign(tenant.name, tenant.id);

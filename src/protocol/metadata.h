@@ -40,11 +40,24 @@ struct FeedInfo {
   CIRRUS_STORED_FIELDS((1, name), (2, prefix), (3, retention), (4, start_version));
 };
 
-// A tenant has rows with deadlines only after it has left `unused`. It never returns to a state.
+// A tenant has rows with deadlines only after it has left `unused`, to which it never returns.
 enum class ExpiryState : uint8_t {
   unused,
-  suspended,  // A restore has written deadlines, and no key expires until an operator permits it.
+  suspended,  // A restore has brought deadlines, and no key expires until an operator permits it.
   active,
+};
+
+// One staging tenant of each restore has this record, and no rows.
+struct RestoreLease {
+  // The distributor then deletes the staging tenants. See ClusterState::get_service_seconds().
+  int64_t end_seconds = 0;
+  // Of the backup that the restore reads: 0 for none, and empty if that is unknown.
+  std::optional<uint64_t> store_id;
+  // At the beginning of the restore; the incarnation is empty if that is unknown. Once either has
+  // changed, the staging tenants may lack commits, and can be neither continued nor published.
+  std::optional<IncarnationId> incarnation;
+  Version salvage_version = 0;
+  CIRRUS_STORED_FIELDS((1, end_seconds), (2, store_id), (3, incarnation), (4, salvage_version));
 };
 
 struct TenantInfo {
@@ -61,9 +74,21 @@ struct TenantInfo {
   uint64_t lock_change_count = 0;
   std::vector<FeedInfo> feeds;  // In name order.
   ExpiryState expiry = ExpiryState::unused;
+  // ClusterState::expiry_suspension_id when `expiry` last became active.
+  IncarnationId expiry_suspension_id = 0;
+  std::optional<RestoreLease> restore_lease;
+  // The commit version at which a restore, a clone or an import has given the tenant its name; 0 if
+  // none has, or before version 0.4.1.
+  Version publication_version = 0;
   CIRRUS_STORED_FIELDS((1, id), (2, name), (3, creation_request_id), (4, is_locked),
                        (5, is_over_storage_quota), (6, quota), (20, lock_change_count), (30, feeds),
-                       (40, expiry));
+                       (40, expiry), (41, expiry_suspension_id), (42, restore_lease),
+                       (43, publication_version));
+
+  // A restore from disk snapshots suspends expiry at once, before the distributor records that.
+  bool is_expiry_active(IncarnationId cluster_suspension_id) const {
+    return expiry == ExpiryState::active && expiry_suspension_id == cluster_suspension_id;
+  }
 
   const FeedInfo* find_feed(std::string_view feed_name) const;
 
@@ -281,6 +306,8 @@ class Metadata {
   const PagedMap<TenantId>& get_tenants_with_feeds() const { return tenants_with_feeds_; }
   // Those in ExpiryState::active.
   const PagedMap<TenantId>& get_expiring_tenants() const { return expiring_tenants_; }
+  // Those in ExpiryState::suspended, without staging tenants.
+  const PagedMap<TenantId>& get_suspended_tenants() const { return suspended_tenants_; }
   const TenantQuota& get_default_quota() const { return default_quota_; }
   const TenantMapHistory& get_tenant_map_history() const { return tenant_map_history_; }
   const RequestOutcomes& get_request_outcomes() const { return *request_outcomes_; }
@@ -342,6 +369,7 @@ class Metadata {
   PagedMap<TenantId> restricted_tenants_;
   PagedMap<TenantId> tenants_with_feeds_;
   PagedMap<TenantId> expiring_tenants_;
+  PagedMap<TenantId> suspended_tenants_;
   TenantMapHistory tenant_map_history_{0};
   CopyOnWrite<RequestOutcomes> request_outcomes_;
   std::map<TeamId, Team> teams_;

@@ -3,6 +3,8 @@
 // A restore writes into staging tenants, and then renames them. Their names begin with \xff, so no
 // application can create, list or open them.
 
+#include <fmt/core.h>
+
 #include "base/bytes.h"
 
 namespace cirrus {
@@ -15,6 +17,11 @@ inline constexpr size_t kStagingNameHeaderBytes = kStagingNamePrefix.size() + si
 
 inline Bytes make_staging_name(RestoreId restore, BytesView final_name) {
   return concatenate(kStagingNamePrefix, encode_big_endian(restore)).append(final_name);
+}
+
+// Of the staging tenant with the RestoreLease. The random id keeps it apart from the others.
+inline Bytes make_lease_name(RestoreId restore) {
+  return make_staging_name(restore, fmt::format("lease-{:016x}", restore));
 }
 
 inline bool is_staging_name(BytesView name) {

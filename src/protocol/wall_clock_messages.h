@@ -7,7 +7,9 @@ namespace cirrus {
 
 struct WallClockReply {
   UnixTime time{};
-  CIRRUS_FIELDS((1, time));
+  uint64_t machine_boot_id = 0;  // 0 from version 0.4.0.
+  Duration time_since_boot{};
+  CIRRUS_FIELDS((1, time), (2, machine_boot_id), (3, time_since_boot));
 };
 
 // To kBackupService, which every node has.

@@ -95,7 +95,7 @@ Task<Status> BackupClient::stop_backup() {
   }
 }
 
-Task<Status> BackupClient::advance_version(Version version) {
+Task<Status> BackupClient::advance_version(Version version, Version max_version) {
   if (version < 0)
     co_return make_error(ErrorCode::invalid_argument, "version {} is negative", version);
   for (bool is_configured = false;; co_await sleep_for(kPollInterval)) {
@@ -103,6 +103,10 @@ Task<Status> BackupClient::advance_version(Version version) {
     CIRRUS_CO_RETURN_IF_ERROR(status);
     if (status->committed_version >= version) co_return Status();
     if (is_configured) continue;
+    if (version > max_version) {
+      co_return make_error(ErrorCode::invalid_argument, "version {} is not from 0 to {}", version,
+                           max_version);
+    }
     const Status result = co_await change_configuration(*status, {.min_version = version});
     if (!result.has_error(ErrorCode::not_committed)) CIRRUS_CO_RETURN_IF_ERROR(result);
     is_configured = result.is_ok();

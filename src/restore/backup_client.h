@@ -28,7 +28,7 @@ class BackupClient {
 
   // Returns once no later commit can have a version at or below `version`. That takes a recovery,
   // unless the cluster has passed it already. Fails with invalid_argument.
-  Task<Status> advance_version(Version version);
+  Task<Status> advance_version(Version version, Version max_version = kMaxAdvancedVersion);
 
   // The next three fail with tenant_not_found.
   Task<Result<TenantInfo>> find_tenant(Bytes name);

@@ -46,6 +46,4 @@ Task<Result<bool>> claim_batch(Transaction& transaction, Bytes fingerprint, uint
   co_return true;
 }
 
-bool is_marker_key(BytesView key) { return key.starts_with(kFingerprintKey); }
-
 }  // namespace cirrus::restore

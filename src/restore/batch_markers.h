@@ -21,7 +21,4 @@ Task<Status> remove_markers(Transaction& transaction);
 // check_fingerprint() does.
 Task<Result<bool>> claim_batch(Transaction& transaction, Bytes fingerprint, uint64_t batch_index);
 
-// A backup of a cluster has the markers of the restores into it, which a restore must omit.
-bool is_marker_key(BytesView key);
-
 }  // namespace cirrus::restore

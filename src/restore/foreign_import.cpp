@@ -22,7 +22,7 @@ class ForeignImport {
         write_range_(make_single_key_range(
             fmt::format("\xfe/cirruskv-import/{:016x}", random.draw_bits()))) {}
 
-  Task<Result<Version>> copy_rows(backup::ReplayTarget& target) {
+  Task<Result<restore::WrittenData>> copy_rows(backup::ReplayTarget& target) {
     const Result<Version> first_version = co_await source_.get_read_version();
     CIRRUS_CO_RETURN_IF_ERROR(first_version);
     unmodified_version_ = *first_version;
@@ -32,7 +32,7 @@ class ForeignImport {
     CIRRUS_CO_RETURN_IF_ERROR(result.value_or(Status()));
     const Status status = co_await check_conflicts();
     CIRRUS_CO_RETURN_IF_ERROR(status);
-    co_return unmodified_version_;
+    co_return restore::WrittenData{unmodified_version_};
   }
 
  private:

@@ -50,7 +50,8 @@ Task<Result<RangeResult>> read_first_row(Transaction& transaction) {
   return transaction.get_range({"", Bytes(kUserKeyEnd)}, {.row_limit = 1});
 }
 
-Task<Status> check_cluster_is_empty(Database& database) {
+// Returns the id of the default tenant, or 0.
+Task<Result<TenantId>> check_cluster_is_empty(Database& database) {
   constexpr std::string_view kAdvice = "a restore without --tenant needs an empty cluster";
   const auto tenants = co_await database.list_tenants({"", "\xff"}, 2);
   CIRRUS_CO_RETURN_IF_ERROR(tenants);
@@ -67,20 +68,73 @@ Task<Status> check_cluster_is_empty(Database& database) {
                            kAdvice);
     }
   }
-  co_return Status();
+  co_return tenants->empty() ? 0 : tenants->front().id;
 }
 
-Task<Result<Version>> replay_plan(const backup::Repository& repository, backup::RestorePlan plan,
-                                  std::vector<TenantId> tenants, backup::ReplayTarget& target) {
+Task<Result<restore::WrittenData>> replay_plan(const backup::Repository& repository,
+                                               backup::RestorePlan plan,
+                                               std::vector<TenantId> tenants,
+                                               backup::ReplayTarget& target) {
   const Status status = co_await replay_tenants(repository, plan, std::move(tenants), target);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return plan.version;
+  if (!status.is_ok()) co_return co_await explain_read_error(repository, plan, status.get_error());
+  co_return restore::WrittenData{plan.version};
 }
 
 // With `is_import`, the request's tenant is the only one of the catalog.
+Task<Result<restore::TenantSource>> make_source(const backup::Repository& repository,
+                                                RestoreRequest request, bool is_import,
+                                                const BackupStatus& cluster,
+                                                RestoreProgress& progress) {
+  const Result<backup::RestorePlan> plan = co_await plan_restore(repository, request.point);
+  CIRRUS_CO_RETURN_IF_ERROR(plan);
+  if (!request.point.version && !request.point.time) progress.latest_time = plan->window_end_time;
+  const Result<backup::TenantCatalog> catalog = co_await read_catalog(repository, *plan);
+  if (!catalog.is_ok())
+    co_return co_await explain_read_error(repository, *plan, catalog.get_error());
+  if (is_import)
+    request.tenant_name = catalog->tenants.empty() ? Bytes() : catalog->tenants.begin()->first;
+  const auto tenants = select_tenants(*catalog, request, plan->version);
+  CIRRUS_CO_RETURN_IF_ERROR(tenants);
+
+  std::vector<TenantId> ids(tenants->size());
+  std::ranges::transform(*tenants, ids.begin(), &backup::CatalogTenant::id);
+  restore::TenantSource source{
+      .tenants = *tenants,
+      .write_data = [&repository, plan = *plan, ids](backup::ReplayTarget& target) {
+        return replay_plan(repository, plan, ids, target);
+      }};
+  if (!request.tenant_name.has_value())
+    source.replacement = {.default_quota = catalog->default_quota};
+  // Two clusters share only the time of the wall clocks.
+  source.is_from_other_cluster = repository.get_identity().owner.instance_id != cluster.instance_id;
+  if (source.is_from_other_cluster) {
+    source.deadline_shift = plan->wall_offset - cluster.wall_offset.value_or(0s);
+  }
+  if (!ids.empty()) {
+    source.fingerprint = serialize(RestoreFingerprint{
+        repository.get_identity().store_id, plan->version, plan->pass.first_sequence,
+        plan->last_sequence,
+        request.tenant_name.has_value() ? std::optional(ids.front()) : std::nullopt,
+        request.options, std::string(get_software_version())});
+  }
+  co_return source;
+}
+
 Task<Status> run_restore(Database& database, RestoreRequest request, bool is_import,
                          RestoreProgress& progress) {
   if (request.new_name.has_value()) CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(*request.new_name));
+  const Result<BackupStatus> cluster = co_await BackupClient(database).get_status();
+  CIRRUS_CO_RETURN_IF_ERROR(cluster);
+  Result<TenantId> default_tenant = TenantId{0};
+  if (!is_import && !request.tenant_name.has_value()) {
+    if (!cluster->wall_offset.has_value()) {
+      co_return make_error(ErrorCode::incompatible_protocol,
+                           "a restore without --tenant needs nodes of version {}; upgrade them",
+                           get_software_version());
+    }
+    default_tenant = co_await check_cluster_is_empty(database);
+    CIRRUS_CO_RETURN_IF_ERROR(default_tenant);
+  }
   const auto repository =
       co_await backup::Repository::open_existing(database.get_runtime(), request.store);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
@@ -89,30 +143,19 @@ Task<Status> run_restore(Database& database, RestoreRequest request, bool is_imp
                          "{} holds a backup instead of an export; use `cirruskv restore --tenant`",
                          request.store.location.url);
   }
-  const Result<backup::RestorePlan> plan = co_await plan_restore(*repository, request.point);
-  CIRRUS_CO_RETURN_IF_ERROR(plan);
-  const Result<backup::TenantCatalog> catalog = co_await read_catalog(*repository, *plan);
-  CIRRUS_CO_RETURN_IF_ERROR(catalog);
-  if (is_import)
-    request.tenant_name = catalog->tenants.empty() ? Bytes() : catalog->tenants.begin()->first;
-  const auto tenants = select_tenants(*catalog, request, plan->version);
-  CIRRUS_CO_RETURN_IF_ERROR(tenants);
 
-  std::vector<TenantId> ids(tenants->size());
-  std::ranges::transform(*tenants, ids.begin(), &backup::CatalogTenant::id);
-  restore::TenantSource source{.tenants = *tenants,
-                               .write_data = [&](backup::ReplayTarget& target) {
-                                 return replay_plan(*repository, *plan, ids, target);
-                               }};
-  if (!request.tenant_name.has_value()) source.default_quota = catalog->default_quota;
-  if (!ids.empty()) {
-    source.fingerprint = serialize(RestoreFingerprint{
-        repository->get_identity().store_id, plan->version, plan->pass.first_sequence,
-        plan->last_sequence,
-        request.tenant_name.has_value() ? std::optional(ids.front()) : std::nullopt,
-        request.options, std::string(get_software_version())});
+  // The lease precedes the first read of a manifest, so retention deletes nothing of the plan.
+  restore::LeaseHolder lease(database, repository->get_identity().store_id);
+  const Status status = co_await lease.acquire_lease();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  Result<restore::TenantSource> source =
+      co_await make_source(*repository, request, is_import, *cluster, progress);
+  if (!source.is_ok()) {
+    co_await lease.abort_restore();
+    co_return source.get_error();
   }
-  co_return co_await restore::create_tenants(database, std::move(source), request.options,
+  if (source->replacement.has_value()) source->replacement->default_tenant = *default_tenant;
+  co_return co_await restore::create_tenants(database, lease, *std::move(source), request.options,
                                              progress);
 }
 
@@ -120,11 +163,7 @@ Task<Status> run_restore(Database& database, RestoreRequest request, bool is_imp
 
 Task<Status> restore_tenants(Database& database, RestoreRequest request,
                              RestoreProgress& progress) {
-  if (!request.tenant_name.has_value()) {
-    const Status emptiness = co_await check_cluster_is_empty(database);
-    CIRRUS_CO_RETURN_IF_ERROR(emptiness);
-  }
-  co_return co_await run_restore(database, std::move(request), /*is_import=*/false, progress);
+  return run_restore(database, std::move(request), /*is_import=*/false, progress);
 }
 
 Task<Status> import_tenant(Database& database, backup::StoreAccess store, Bytes name,

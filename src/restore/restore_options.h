@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "base/time.h"
 #include "protocol/identifiers.h"
 
 namespace cirrus {
@@ -18,6 +21,9 @@ struct RestoreProgress {
   size_t tenant_count = 0;
   uint64_t written_bytes = 0;
   uint64_t skipped_bytes = 0;  // An interrupted command had written them.
+  bool has_deadlines = false;  // Expiry is then suspended in the tenants that have one.
+  // Of the latest restorable state, if the restore has selected that.
+  std::optional<UnixTime> latest_time;
 };
 
 }  // namespace cirrus

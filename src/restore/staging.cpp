@@ -1,7 +1,6 @@
 #include "restore/staging.h"
 
 #include "base/probe.h"
-#include "restore/backup_client.h"
 #include "restore/batch_markers.h"
 #include "restore/tenant_writer.h"
 #include "runtime/combinators.h"
@@ -9,38 +8,36 @@
 namespace cirrus::restore {
 namespace {
 
-// After this time, the expiry of the lease deletes the staging tenants instead.
-constexpr Duration kAbortTimeout = 10s;
-constexpr Duration kRenewalInterval = 10s;
 constexpr size_t kConcurrentTransactionCount = 256;
 
 class StagingJob {
  public:
-  StagingJob(Database& database, TenantSource source, RestoreOptions options,
+  StagingJob(Database& database, LeaseHolder& lease, TenantSource source, RestoreOptions options,
              RestoreProgress& progress)
       : database_(database),
         client_(database),
+        lease_(lease),
         source_(std::move(source)),
         options_(options),
-        progress_(progress),
-        lease_task_(database.get_runtime().get_scheduler()) {}
+        progress_(progress) {}
 
   Task<Status> run_steps() {
     progress_.tenant_count = source_.tenants.size();
+    publication_.replacement = source_.replacement;
     const Result<bool> is_resumed = co_await choose_restore_id();
     CIRRUS_CO_RETURN_IF_ERROR(is_resumed);
-    lease_task_.spawn(renew_lease());
     Status status = co_await create_staging_tenants();
     if (status.is_ok() && is_resumable() && !*is_resumed) {
       status = co_await run_in_each_tenant([this](Transaction& transaction) {
         return write_fingerprint(transaction, source_.fingerprint);
       });
     }
-    if (status.is_ok()) status = co_await write_tenants();
-    if (status.is_ok()) status = co_await client_.advance_version(progress_.version);
+    if (status.is_ok()) status = co_await write_tenants_while_leased();
+    if (status.is_ok())
+      status = co_await client_.advance_version(choose_min_version(), kMaxRestoredVersion);
     if (status.is_ok() && is_resumable()) status = co_await run_in_each_tenant(remove_markers);
-    if (status.is_ok()) status = co_await publish_tenants();
-    lease_task_.cancel_all();
+    if (status.is_ok()) status = co_await client_.publish_restore(publication_);
+    lease_.end_renewals();
     if (status.is_ok()) co_return status;
 
     if (is_resumable() && status.get_error().get_class() != ErrorClass::permanent) {
@@ -48,12 +45,24 @@ class StagingJob {
           status.get_error().code, "{}; repeat the command within {} s to continue",
           status.get_error().message, to_seconds(RenewRestoreRequest::kLeaseDuration));
     }
-    co_await run_with_timeout(client_.abort_restore(publication_.restore), kAbortTimeout);
+    co_await lease_.abort_restore();
     co_return status;
   }
 
  private:
   bool is_resumable() const { return !source_.fingerprint.empty(); }
+
+  // Another cluster may have committed far beyond the restored version. A subscriber's position of
+  // that history must precede the start of the new feed.
+  Version choose_min_version() const {
+    constexpr Version kFeedVersionGap = Version{1} << 42;
+    const auto has_feeds = [](const RestoredTenant& tenant) { return !tenant.feeds.empty(); };
+    const bool needs_gap =
+        source_.is_from_other_cluster && std::ranges::any_of(publication_.tenants, has_feeds);
+    return needs_gap && progress_.version < kMaxRestoredVersion - kFeedVersionGap
+               ? progress_.version + kFeedVersionGap
+               : progress_.version;
+  }
 
   Tenant open_staging_tenant(const backup::CatalogTenant& tenant) {
     return database_.open_tenant(make_staging_name(publication_.restore, tenant.name));
@@ -79,28 +88,24 @@ class StagingJob {
     CIRRUS_CO_RETURN_IF_ERROR(cluster);
     for (size_t index = 0; is_resumable() && index < cluster->restores.size(); ++index) {
       publication_.restore = cluster->restores[index];
-      const Status status = co_await run_in_each_tenant([this](Transaction& transaction) {
+      if (publication_.restore == lease_.get_restore_id()) continue;
+      Status status = co_await run_in_each_tenant([this](Transaction& transaction) {
         return check_fingerprint(transaction, source_.fingerprint);
       });
-      if (status.has_error(ErrorCode::tenant_not_found)) continue;
+      if (status.is_ok()) status = co_await lease_.adopt_restore(publication_.restore);
+      if (is_lease_lost(status)) continue;
       CIRRUS_CO_RETURN_IF_ERROR(status);
       CIRRUS_PROBE("a restore continues an interrupted one");
       co_return true;
     }
-    publication_.restore = database_.get_runtime().get_random().draw_bits();
+    publication_.restore = lease_.get_restore_id();
     co_return false;
-  }
-
-  Task<> renew_lease() {
-    for (;; co_await sleep_for(kRenewalInterval)) {
-      // An expiry shows as an error of the next commit.
-      static_cast<void>(co_await client_.renew_restore(publication_.restore));
-    }
   }
 
   Task<Status> create_staging_tenants() {
     for (std::span<const backup::CatalogTenant> tenants = source_.tenants; !tenants.empty();) {
-      BeginRestoreRequest request{publication_.restore, {}, source_.default_quota.has_value()};
+      BeginRestoreRequest request{
+          publication_.restore, {}, source_.replacement.has_value(), lease_.get_store_id()};
       for (const backup::CatalogTenant& tenant :
            tenants.first(std::min(tenants.size(), BeginRestoreRequest::kMaxNameCount))) {
         request.names.push_back(tenant.name);
@@ -122,39 +127,47 @@ class StagingJob {
     for (const backup::CatalogTenant& tenant : source_.tenants) {
       destinations.emplace(tenant.id, open_staging_tenant(tenant));
     }
-    TenantWriter writer(database_, std::move(destinations), source_.fingerprint, options_,
-                        progress_);
-    const Result<Version> version = co_await source_.write_data(writer);
-    CIRRUS_CO_RETURN_IF_ERROR(version);
-    progress_.version = *version;
+    TenantWriter writer(database_, std::move(destinations), source_.fingerprint,
+                        source_.deadline_shift, options_, progress_);
+    const Result<WrittenData> data = co_await source_.write_data(writer);
+    CIRRUS_CO_RETURN_IF_ERROR(data);
+    progress_.version = data->version;
+    if (data->tenant.has_value()) {
+      publication_.tenants.front().quota = data->tenant->quota;
+      publication_.tenants.front().feeds = data->tenant->feeds;
+    }
     co_return co_await writer.finish_writes();
   }
 
-  Task<Status> publish_tenants() {
-    if (source_.default_quota.has_value()) {
-      // The deletion fails if the tenant has received a key since the check.
-      Status status = co_await database_.delete_tenant(Bytes(kDefaultTenantName));
-      if (!status.has_error(ErrorCode::tenant_not_found)) CIRRUS_CO_RETURN_IF_ERROR(status);
-      status = co_await database_.set_default_quota(*source_.default_quota);
-      CIRRUS_CO_RETURN_IF_ERROR(status);
-    }
-    co_return co_await client_.publish_restore(publication_);
+  Task<Status> write_tenants_while_leased() {
+    std::optional<Status> status;
+    co_await race(store_result(write_tenants(), status),
+                  store_result(lease_.wait_for_loss(), status));
+    co_return *status;
   }
 
   Database& database_;
   BackupClient client_;
+  LeaseHolder& lease_;
   TenantSource source_;
   RestoreOptions options_;
   RestoreProgress& progress_;
   PublishRestoreRequest publication_;
-  TaskGroup lease_task_;
 };
 
 }  // namespace
 
 Task<Status> create_tenants(Database& database, TenantSource source, RestoreOptions options,
                             RestoreProgress& progress) {
-  StagingJob job(database, std::move(source), options, progress);
+  LeaseHolder lease(database, /*store_id=*/0);
+  const Status status = co_await lease.acquire_lease();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await create_tenants(database, lease, std::move(source), options, progress);
+}
+
+Task<Status> create_tenants(Database& database, LeaseHolder& lease, TenantSource source,
+                            RestoreOptions options, RestoreProgress& progress) {
+  StagingJob job(database, lease, std::move(source), options, progress);
   co_return co_await job.run_steps();
 }
 

@@ -14,8 +14,9 @@ constexpr int kMaxAttemptCount = 3;
 
 using StepHandler = std::function<Task<Status>(backup::TenantCopyStep)>;
 
-// Passes each step to `handle_step`, and meanwhile requests the next. Returns the copy's version.
-Task<Result<Version>> read_steps(Database& database, TenantId tenant, StepHandler handle_step) {
+// Passes each step to `handle_step`, and meanwhile requests the next. Returns the last cursor.
+Task<Result<backup::TenantCopyCursor>> read_steps(Database& database, TenantId tenant,
+                                                  StepHandler handle_step) {
   BackupClient client(database);
   const Result<BackupStatus> cluster = co_await client.get_status();
   CIRRUS_CO_RETURN_IF_ERROR(cluster);
@@ -33,7 +34,7 @@ Task<Result<Version>> read_steps(Database& database, TenantId tenant, StepHandle
     if (is_copy_complete(cursor, tenant)) {
       const Status status = co_await handle_step(*std::move(step));
       CIRRUS_CO_RETURN_IF_ERROR(status);
-      co_return cursor.version;
+      co_return cursor;
     }
     handler.spawn(store_result(handle_step(*std::move(step)), handler_status));
   }
@@ -60,14 +61,26 @@ Task<Status> write_step(backup::ReplayTarget& target, TenantId tenant,
   co_return co_await target.write_rows(tenant, std::move(step.rows));
 }
 
+Task<Result<restore::WrittenData>> copy_steps(Database& database, TenantId tenant,
+                                              backup::ReplayTarget& target) {
+  const Result<backup::TenantCopyCursor> cursor =
+      co_await read_steps(database, tenant, [&target, tenant](backup::TenantCopyStep step) {
+        return write_step(target, tenant, std::move(step));
+      });
+  CIRRUS_CO_RETURN_IF_ERROR(cursor);
+  co_return restore::WrittenData{cursor->version, cursor->tenant};
+}
+
 Task<Status> write_export(Database& database, const backup::Repository& repository,
-                          const TenantInfo& tenant, RestoreProgress& progress) {
-  backup::ExportWriter writer(repository, backup::convert_tenant(tenant), progress.written_bytes);
-  const Result<Version> version = co_await read_steps(
+                          const TenantInfo& tenant, Duration wall_offset,
+                          RestoreProgress& progress) {
+  backup::ExportWriter writer(repository, backup::convert_tenant(tenant), wall_offset,
+                              progress.written_bytes);
+  const Result<backup::TenantCopyCursor> cursor = co_await read_steps(
       database, tenant.id,
       [&writer](backup::TenantCopyStep step) { return writer.write_step(std::move(step)); });
-  CIRRUS_CO_RETURN_IF_ERROR(version);
-  progress.version = *version;
+  CIRRUS_CO_RETURN_IF_ERROR(cursor);
+  progress.version = cursor->version;
   co_return Status();
 }
 
@@ -84,9 +97,7 @@ Task<Status> clone_tenant(Database& database, Bytes name, Bytes new_name, Restor
                    .quota = tenant->quota,
                    .feeds = tenant->feeds}},
       .write_data = [&database, id = tenant->id](backup::ReplayTarget& target) {
-        return read_steps(database, id, [&target, id](backup::TenantCopyStep step) {
-          return write_step(target, id, std::move(step));
-        });
+        return copy_steps(database, id, target);
       }};
   co_return co_await repeat_after_gaps(
       [&] { return restore::create_tenants(database, source, options, progress); });
@@ -102,8 +113,10 @@ Task<Status> export_tenant(Database& database, Bytes name, backup::StoreAccess s
   const Result<backup::Repository> repository = co_await backup::Repository::open_or_create(
       database.get_runtime(), std::move(store), {cluster->instance_id, tenant->id});
   CIRRUS_CO_RETURN_IF_ERROR(repository);
-  co_return co_await repeat_after_gaps(
-      [&] { return write_export(database, *repository, *tenant, progress); });
+  co_return co_await repeat_after_gaps([&] {
+    return write_export(database, *repository, *tenant, cluster->wall_offset.value_or(0s),
+                        progress);
+  });
 }
 
 }  // namespace cirrus

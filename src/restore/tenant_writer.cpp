@@ -1,7 +1,6 @@
 #include "restore/tenant_writer.h"
 
 #include "protocol/backup_messages.h"
-#include "protocol/feed_rows.h"
 #include "protocol/stored_value.h"
 #include "restore/batch_markers.h"
 
@@ -12,25 +11,39 @@ constexpr size_t kMaxCommitCount = 256;
 // A page of a backup slightly exceeds the size of a transaction, and should not become two.
 constexpr size_t kRowBatchFactor = 2;
 
+UnixTime shift_deadline(UnixTime deadline, Duration shift) {
+  if (deadline == kNoDeadline) return deadline;
+  const UnixTime max_deadline = UnixTime::max() - std::max<Duration>(shift, 0s);
+  return std::max<UnixTime>(std::min(deadline, max_deadline) + shift, 1ns);
+}
+
+bool has_deadline(const MutationView& mutation) {
+  return mutation.type == MutationType::set && mutation.key < kUserKeyEnd &&
+         StoredValue::decode(mutation.value).deadline != kNoDeadline;
+}
+
 }  // namespace
 
-Task<Status> add_mutations(Transaction& transaction, const MutationList& mutations) {
+Task<Status> add_mutations(Transaction& transaction, const MutationList& mutations,
+                           Duration deadline_shift) {
   transaction.get_options().is_read_your_writes = false;
   for (const auto& [type, key, value] : mutations) {
-    // A subscriber may have seen later changes than the restored ones, so each feed starts again.
-    if (is_marker_key(key) || is_feed_key(key)) continue;
-    if (key == kMetadataVersionKey) {
+    if (key == kMetadataVersionKey && type != MutationType::clear_range) {
       // A new value invalidates what applications have cached under the tenant's name.
       transaction.apply_atomic(MutationType::set_versionstamped_value, key,
                                Bytes(kVersionstampBytes + sizeof(uint32_t), '\0'));
+    } else if (key >= kUserKeyEnd) {
+      // Among the reserved keys are the markers of earlier restores, and the rows of feeds. A
+      // subscriber may have seen later changes than the restored ones, so each feed starts again.
+      continue;
     } else if (type == MutationType::set) {
       const StoredValue stored = StoredValue::decode(value);
-      transaction.set_expiry({.deadline = stored.deadline});
+      transaction.set_expiry({.deadline = shift_deadline(stored.deadline, deadline_shift)});
       transaction.set(key, stored.value);
     } else if (type == MutationType::clear) {
       transaction.clear(key);
     } else if (type == MutationType::clear_range) {
-      transaction.clear_range(key, value);
+      transaction.clear_range(key, std::min(value, kUserKeyEnd));
     } else {
       transaction.apply_atomic(type, key, value);
     }
@@ -39,11 +52,12 @@ Task<Status> add_mutations(Transaction& transaction, const MutationList& mutatio
 }
 
 TenantWriter::TenantWriter(Database& database, std::map<TenantId, Tenant> destinations,
-                           Bytes fingerprint, const RestoreOptions& options,
-                           RestoreProgress& progress)
+                           Bytes fingerprint, Duration deadline_shift,
+                           const RestoreOptions& options, RestoreProgress& progress)
     : database_(database),
       destinations_(std::move(destinations)),
       fingerprint_(std::move(fingerprint)),
+      deadline_shift_(deadline_shift),
       options_(options),
       progress_(progress),
       buffer_(options.mutation_buffer_bytes, options.transaction_bytes),
@@ -87,6 +101,8 @@ Task<> TenantWriter::start_batch(WriteBatch batch) {
   while (in_flight_bytes_ >= options_.max_in_flight_bytes) co_await batch_ended_.wait();
   co_await commits_.wait_until_at_most(kMaxCommitCount - 1);
   if (!status_.is_ok()) co_return;
+  for (const MutationView& mutation : batch.mutations)
+    progress_.has_deadlines |= has_deadline(mutation);
   in_flight_bytes_ += batch.mutations.get_byte_size();
   commits_.spawn(commit_batch(std::move(batch), batch_count_++));
 }
@@ -97,7 +113,7 @@ Task<Result<bool>> TenantWriter::add_batch(Transaction& transaction, const Write
     const Result<bool> is_claimed = co_await claim_batch(transaction, fingerprint_, batch_index);
     if (!is_claimed.is_ok() || !*is_claimed) co_return is_claimed;
   }
-  const Status status = co_await add_mutations(transaction, batch.mutations);
+  const Status status = co_await add_mutations(transaction, batch.mutations, deadline_shift_);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return true;
 }

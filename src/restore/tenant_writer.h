@@ -10,7 +10,8 @@
 namespace cirrus::restore {
 
 // A body for run_transaction(). `mutations` are committed ones, and so have no versionstamps.
-Task<Status> add_mutations(Transaction& transaction, const MutationList& mutations);
+Task<Status> add_mutations(Transaction& transaction, const MutationList& mutations,
+                           Duration deadline_shift = {});
 
 // Writes the data of a restore with ordinary transactions, each of which applies exactly once.
 class TenantWriter final : public backup::ReplayTarget {
@@ -18,7 +19,7 @@ class TenantWriter final : public backup::ReplayTarget {
   // `destinations` has the staging tenant for each id of the source. Unless `fingerprint` is empty,
   // the writer uses batch markers.
   TenantWriter(Database& database, std::map<TenantId, Tenant> destinations, Bytes fingerprint,
-               const RestoreOptions& options, RestoreProgress& progress);
+               Duration deadline_shift, const RestoreOptions& options, RestoreProgress& progress);
 
   // Each fails with the first error of any earlier transaction.
   Task<Status> write_rows(TenantId tenant, KeyValueList rows) override;
@@ -38,6 +39,7 @@ class TenantWriter final : public backup::ReplayTarget {
   Database& database_;
   std::map<TenantId, Tenant> destinations_;
   Bytes fingerprint_;
+  Duration deadline_shift_;
   RestoreOptions options_;
   RestoreProgress& progress_;
   uint64_t batch_count_ = 0;

@@ -29,6 +29,13 @@ struct ProcessUsage {
   Duration background_cpu_time{};  // The part of `cpu_time` outside the event loop.
 };
 
+// A reading of the machine's boot clock. It never steps, counts suspensions, and continues through
+// restarts of the process.
+struct BootClock {
+  uint64_t machine_boot_id = 0;  // Differs for each boot, and is not 0.
+  Duration time_since_boot{};
+};
+
 // Everything that one process observes of the outside world. There are two implementations,
 // runtime/real/ and the simulator. Use it from the event-loop thread only.
 class Runtime {
@@ -41,6 +48,7 @@ class Runtime {
   virtual Instant get_current_time() const { return get_time(); }
   // It may be wrong, and may jump in either direction.
   virtual UnixTime read_wall_clock() const = 0;
+  virtual BootClock read_boot_clock() const = 0;
   Random& get_random() { return random_; }
 
   virtual Network& get_network() = 0;

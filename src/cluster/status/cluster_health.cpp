@@ -65,6 +65,7 @@ class HealthAssessment {
     if (status_.controller) assess_spread(status_);
     check_disks();
     check_clocks();
+    if (status_.controller) check_expiry(*status_.controller);
     check_maintenance();
     check_orphaned_data();
     count_recruits();
@@ -443,6 +444,25 @@ class HealthAssessment {
           "The clock of node {} is {:+} s from the median, so it misjudges the validity of "
           "credentials; correct it",
           report->node.address.to_string(), clocks.get_offset_seconds(*report));
+    }
+  }
+
+  void check_expiry(const ControllerStatus& controller) {
+    if (controller.clock_disagreement.has_value()) {
+      add_problem(
+          "The coordinators' median wall clock is {:+.1f} s from the elapsed time; expiry and "
+          "backups follow the earlier of the two, and accept the step if it lasts for a minute",
+          to_seconds(*controller.clock_disagreement));
+    }
+    for (const Bytes& name : controller.suspended_tenant_names) {
+      add_problem(
+          "No key of the restored tenant '{}' expires until you run `cirruskv tenant "
+          "resume-expiry` for it",
+          escape_bytes(name));
+    }
+    if (controller.suspended_tenant_count > controller.suspended_tenant_names.size()) {
+      add_problem("Expiry is suspended in {} more tenants; `cirruskv tenant list --json` has them",
+                  controller.suspended_tenant_count - controller.suspended_tenant_names.size());
     }
   }
 

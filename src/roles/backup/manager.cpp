@@ -64,9 +64,9 @@ BackupProgress Manager::get_progress() const {
   if (state.announced_first_pass.has_value()) shorten_windows(state, *state.announced_first_pass);
   for (const Window& window : state.windows) progress.windows.push_back(window.get_bounds());
   if (!state.windows.empty()) {
-    const UnixTime time =
-        context_.sampler.find_cluster_time().value_or(context_.role.runtime.read_wall_clock());
-    progress.lag = std::max<Duration>(time - state.windows.back().latest_time, 0s);
+    // The cluster's time may be unknown, or may stand still after a backward step.
+    const UnixTime time = context_.sampler.find_cluster_time().value_or(0s) + state.time_shift;
+    progress.lag = std::max(time - state.windows.back().latest_time, stall_duration);
   }
   progress.is_window_open = state.completed_pass.has_value();
   if (state.running_pass.has_value()) progress.snapshot_bytes = state.running_pass->byte_count;

@@ -2,6 +2,7 @@
 
 #include "backup/chain_rules.h"
 #include "base/probe.h"
+#include "protocol/restore_leases.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::backup {
@@ -24,7 +25,8 @@ void Retention::update_state(ChainState& state) const {
           state.announced_first_pass.value_or(CompletedPass()).last_sequence) {
     state.announced_first_pass = chosen_pass_;
   }
-  if (first_pass_.has_value()) shorten_windows(state, *first_pass_);
+  // An interrupted restore must find its version in a window again.
+  if (first_pass_.has_value() && !is_restore_running()) shorten_windows(state, *first_pass_);
   state.oldest_sequence = std::max(state.oldest_sequence, oldest_sequence_);
 }
 
@@ -108,7 +110,7 @@ Task<Status> Retention::delete_objects(std::vector<std::string> names) {
 
 bool Retention::is_restore_running() const {
   const Metadata& metadata = context_.role.metadata.get_metadata();
-  return metadata.count_visible_tenants() < metadata.get_tenant_names().size();
+  return is_store_leased(metadata, context_.configuration.destination.store_id);
 }
 
 }  // namespace cirrus::backup

@@ -11,7 +11,7 @@ namespace cirrus::backup {
 // even if the manager has not yet learned of the newest manifest.
 //
 // Invariant: it deletes nothing that a window or the running pass needs, and nothing at all while a
-// restore into this cluster is running. The last window is never removed.
+// restore of this backup has a lease. The last window is never removed.
 class Retention {
  public:
   Retention(ManagerContext& context, const Repository& repository);

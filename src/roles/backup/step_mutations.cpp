@@ -23,6 +23,7 @@ StepMutations::StepMutations(TenantId tenant, const TenantCopyCursor& cursor, Ve
   for (const auto& [range, owner] : cursor.owners) owners.assign(range, owner);
   owners.coalesce(get_tenant_range(tenant));
   owners_by_version_.emplace(cursor.version, std::move(owners));
+  tenant_by_version_.emplace(cursor.version, cursor.tenant);
 }
 
 const RangeMap<TeamId>& StepMutations::find_owners(Version version) const {
@@ -38,6 +39,8 @@ Status StepMutations::apply_delta(const MetadataDelta& delta, Version version) {
           owners_by_version_.try_emplace(version, find_owners(version)).first->second;
       owners.assign(range, assign->shard.owner);
       owners.coalesce(range);
+    } else if (const auto* put = std::get_if<PutTenant>(&change)) {
+      if (put->tenant.id == tenant_) tenant_by_version_[version] = convert_tenant(put->tenant);
     } else if (const auto* removal = std::get_if<RemoveTenant>(&change)) {
       if (removal->tenant != tenant_) continue;
       return make_error(ErrorCode::tenant_not_found, "the tenant has been deleted at version {}",
@@ -106,6 +109,10 @@ std::vector<OwnedRange> StepMutations::list_final_owners() const {
     if (entry.value != kNoTeam) owners.push_back({entry.get_range(), entry.value});
   }
   return owners;
+}
+
+const std::optional<CatalogTenant>& StepMutations::get_final_tenant() const {
+  return std::prev(tenant_by_version_.upper_bound(end_version_))->second;
 }
 
 }  // namespace cirrus::backup

@@ -33,6 +33,7 @@ class StepMutations {
   // Keys are relative.
   MutationList merge_mutations() const;
   std::vector<OwnedRange> list_final_owners() const;
+  const std::optional<CatalogTenant>& get_final_tenant() const;
 
  private:
   const RangeMap<TeamId>& find_owners(Version version) const;
@@ -43,6 +44,7 @@ class StepMutations {
   size_t max_bytes_;
   // Each entry is valid from its version on.
   std::map<Version, RangeMap<TeamId>> owners_by_version_;
+  std::map<Version, std::optional<CatalogTenant>> tenant_by_version_;
   std::map<Version, MutationList> mutations_by_version_;
   size_t byte_count_ = 0;
 };

@@ -28,7 +28,8 @@ Result<TenantCopyCursor> TenantCopier::make_first_cursor(TenantId tenant) const 
   }
   return TenantCopyCursor{context_.metadata.get_position(),
                           make_history_mark(context_.views.get()->state),
-                          make_absolute_key(tenant, {}), list_owners(metadata, tenant)};
+                          make_absolute_key(tenant, {}), list_owners(metadata, tenant),
+                          convert_tenant(*metadata.find_tenant(tenant))};
 }
 
 Task<Result<TenantCopyStep>> TenantCopier::handle_copy_tenant(CopyTenantRequest request) {
@@ -55,9 +56,10 @@ Task<Result<TenantCopyStep>> TenantCopier::handle_copy_tenant(CopyTenantRequest 
     co_return make_error(ErrorCode::generation_ended, "a recovery has interrupted the step");
   }
 
-  TenantCopyStep step{.mutations = changes.merge_mutations(),
-                      .cursor = {changes.get_end_version(), make_history_mark(state),
-                                 cursor->next_key, changes.list_final_owners()}};
+  TenantCopyStep step{
+      .mutations = changes.merge_mutations(),
+      .cursor = {changes.get_end_version(), make_history_mark(state), cursor->next_key,
+                 changes.list_final_owners(), changes.get_final_tenant()}};
   if (changes.get_end_version() < page->version) co_return step;
   for (const auto& [key, value] : page->rows) step.rows.push_back({get_relative_key(key), value});
   step.cursor.next_key = page->end_key;

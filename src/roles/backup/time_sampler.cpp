@@ -1,39 +1,44 @@
 #include "roles/backup/time_sampler.h"
 
 #include "protocol/proxy_messages.h"
-#include "roles/backup/task_messages.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::backup {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
-constexpr Duration kClockComparisonInterval = 5s;
-constexpr Duration kClockRetryDelay = 200ms;
 constexpr size_t kMaxSampleCount = 100'000;
 
-// Returns the median, unless the clocks that have not answered could change it by much.
-std::optional<Duration> choose_offset(std::vector<Duration> offsets, size_t clock_count) {
-  if (2 * offsets.size() <= clock_count) return std::nullopt;
-  std::ranges::sort(offsets);
-  const Duration lower_median = offsets[(offsets.size() - 1) / 2];
-  const bool is_ambiguous = offsets.size() < clock_count &&
-                            offsets[offsets.size() / 2] - lower_median > 2 * kRequestTimeout;
-  return is_ambiguous ? std::nullopt : std::optional(lower_median);
+// The upper bound labels a sample, so that its version includes no commit after its time.
+TimeSample convert_measurement(const ClockMeasurement& measurement) {
+  const bool is_exact = measurement.is_certain() && !measurement.find_disagreement().has_value();
+  const UnixTime time = is_exact ? measurement.wall.latest : measurement.estimate_time();
+  return {.time = ceil<std::chrono::microseconds>(time),
+          .wall_offset = ceil<std::chrono::microseconds>(measurement.wall_offset),
+          .uncertainty = is_exact ? measurement.wall.get_width() : 0s,
+          .is_estimated = !is_exact};
 }
 
 }  // namespace
 
 TimeSampler::TimeSampler(RoleContext context, Duration sample_interval)
     : context_(context), tasks_(context.runtime.get_scheduler()) {
-  tasks_.spawn(compare_clocks());
   tasks_.spawn(sample_versions(sample_interval));
 }
 
 std::optional<UnixTime> TimeSampler::find_cluster_time() const {
-  if (!clock_offset_.has_value()) return std::nullopt;
-  return ceil<std::chrono::microseconds>(context_.runtime.get_time().time_since_epoch() +
-                                         *clock_offset_);
+  if (!measured_time_.has_value()) return std::nullopt;
+  return measured_time_->time + (context_.runtime.get_time() - measurement_time_);
+}
+
+// One node's clock must not age the backup, so without a measurement the time stands still.
+void TimeSampler::measure_time() {
+  if (const std::optional<ClockMeasurement> measurement = clock_.find_measurement()) {
+    measured_time_ = convert_measurement(*measurement);
+    measurement_time_ = context_.runtime.get_time();
+  } else if (measured_time_.has_value()) {
+    measured_time_->is_estimated = true;
+  }
 }
 
 Task<TimeSample> TimeSampler::wait_for_next_sample() {
@@ -57,39 +62,19 @@ Task<> TimeSampler::sample_versions(Duration interval) {
     auto call = context_.transport.call(proxies[proxy_index % proxies.size()].get_endpoint(),
                                         ReadVersionRequest{.transaction_count = 0});
     const Result<ReadVersionReply> reply = co_await call.get_result(kRequestTimeout);
-    const std::optional<UnixTime> time = find_cluster_time();
+    measure_time();
     if (!reply.is_ok()) ++proxy_index;
-    if (!reply.is_ok() || !time.has_value()) continue;
+    if (!reply.is_ok() || !measured_time_.has_value()) continue;
 
     // A new incarnation may have lower versions. A full queue keeps its oldest samples.
     while (!samples_.empty() &&
            (samples_.back().version > reply->version || samples_.size() == kMaxSampleCount)) {
       samples_.pop_back();
     }
-    last_sample_ = {*time, reply->version};
+    last_sample_ = *measured_time_;
+    last_sample_.version = reply->version;
     samples_.push_back(last_sample_);
     sampled_.notify_all();
-  }
-}
-
-Task<> TimeSampler::compare_clocks() {
-  while (true) {
-    // Each clock is read after this instant, so the offsets never make a sample too early.
-    const Instant send_time = context_.runtime.get_time();
-    std::vector<rpc::Call<WallClockReply>> calls;
-    for (const NodeInfo& node : context_.views.get()->state.coordinators) {
-      calls.push_back(context_.transport.call({node.address, kBackupService}, WallClockRequest{}));
-    }
-    std::vector<Duration> offsets;
-    for (rpc::Call<WallClockReply>& call : calls) {
-      const Duration timeout = send_time + kRequestTimeout - context_.runtime.get_time();
-      const Result<WallClockReply> reply =
-          co_await call.get_result(std::max<Duration>(timeout, 0s));
-      if (reply.is_ok()) offsets.push_back(reply->time - send_time.time_since_epoch());
-    }
-    const std::optional<Duration> offset = choose_offset(std::move(offsets), calls.size());
-    if (offset.has_value()) clock_offset_ = offset;
-    co_await sleep_for(clock_offset_.has_value() ? kClockComparisonInterval : kClockRetryDelay);
   }
 }
 

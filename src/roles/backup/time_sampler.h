@@ -3,12 +3,12 @@
 #include <deque>
 
 #include "backup/manifest.h"
-#include "cluster/role.h"
+#include "cluster/cluster_clock.h"
 
 namespace cirrus::backup {
 
-// Records which read version the cluster had at which time. The time is the median wall clock of
-// the coordinators, which are in distinct zones, so one wrong clock has no effect.
+// Records which read version the cluster had at which time of its ClusterClock. While that time is
+// uncertain, or the wall clocks disagree with it, the samples are estimates.
 class TimeSampler {
  public:
   TimeSampler(RoleContext context, Duration sample_interval);
@@ -23,10 +23,13 @@ class TimeSampler {
 
  private:
   Task<> sample_versions(Duration interval);
-  Task<> compare_clocks();
+  void measure_time();
 
   RoleContext context_;
-  std::optional<Duration> clock_offset_;  // From the monotonic clock to the cluster's time.
+  ClusterClock clock_{context_};
+  // The last time that the clock has given, without a version, and when it has.
+  std::optional<TimeSample> measured_time_;
+  Instant measurement_time_;
   std::deque<TimeSample> samples_;
   TimeSample last_sample_;
   Condition sampled_;

@@ -26,7 +26,8 @@ void Worker::add_handlers(rpc::Service& service) {
 }
 
 Result<WallClockReply> Worker::handle_read_wall_clock(const WallClockRequest& /*request*/) {
-  return WallClockReply{context_.runtime.read_wall_clock()};
+  const auto [machine_boot_id, time_since_boot] = context_.runtime.read_boot_clock();
+  return WallClockReply{context_.runtime.read_wall_clock(), machine_boot_id, time_since_boot};
 }
 
 Task<Result<Repository>> Worker::begin_task(Semaphore::Permit& permit,

@@ -9,6 +9,7 @@
 #include "cluster/audit/cluster_changes.h"
 #include "cluster/link_service.h"
 #include "cluster/placement_policy.h"
+#include "roles/controller/clock_reconciler.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/failure_detection/coordinator_monitor.h"
 #include "roles/controller/failure_detection/outage_monitor.h"
@@ -30,6 +31,7 @@ constexpr Duration kRepeatedStallDelay = 20ms;
 constexpr Duration kAcceptanceTimeout = 9s;
 constexpr Duration kRecoveryPingInterval = 200ms;
 constexpr int kPartitionSpeedup = 15;
+constexpr size_t kMaxListedTenantCount = 5;
 
 std::vector<TeamStatus> summarize_teams(const Metadata& metadata) {
   std::map<TeamId, TeamStatus> teams;
@@ -84,6 +86,7 @@ class Controller final : public ControllerRole {
             {"last_recovery_seconds", to_seconds(recovery_status_.duration)},
             {"failure_timeout_seconds", to_seconds(stalls_.get_timeout())},
             make_metric("brief_failures_total", stalls_.get_false_alarm_count()),
+            {"clock_disagreement_seconds", to_seconds(clocks_.get_disagreement().value_or(0s))},
             {"registered_node_count", static_cast<double>(registry_.get_records().size())}};
   }
 
@@ -306,7 +309,13 @@ class Controller final : public ControllerRole {
                             .metadata_position = context_.metadata.get_position(),
                             .teams = summarize_teams(metadata),
                             .tenant_count = metadata.count_visible_tenants(),
-                            .time = store_.get_time()};
+                            .time = store_.get_time(),
+                            .clock_disagreement = clocks_.get_disagreement(),
+                            .suspended_tenant_count = metadata.get_suspended_tenants().size()};
+    for (const auto& [name, id] : metadata.get_suspended_tenants()) {
+      if (status.suspended_tenant_names.size() == kMaxListedTenantCount) break;
+      status.suspended_tenant_names.push_back(name);
+    }
     if (publisher_.get_view() != nullptr) {
       status.view = *publisher_.get_view();
       status.planned_coordinator_count =
@@ -426,6 +435,7 @@ class Controller final : public ControllerRole {
   StallMonitor stalls_{context_};
   OutageMonitor outages_;
   StopAdvisor stop_advisor_{context_};
+  ClockReconciler clocks_{context_};
 
   PlanAcceptances acceptances_;
   uint64_t acceptance_count_ = 0;

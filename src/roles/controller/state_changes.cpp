@@ -266,9 +266,9 @@ Status check_configure_request(const ConfigureRequest& request,
                       "the request names {} credentials; the maximum is {}", revoked_count,
                       kMaxRevokedCredentialCount);
   }
-  if (request.min_version < 0 || request.min_version > kMaxAdvancedVersion) {
+  if (request.min_version < 0 || request.min_version > kMaxRestoredVersion) {
     return make_error(ErrorCode::invalid_argument, "version {} is not from 0 to {}",
-                      request.min_version, kMaxAdvancedVersion);
+                      request.min_version, kMaxRestoredVersion);
   }
   return check_backup_change(request.backup_change.value_or(BackupChange()));
 }

@@ -44,6 +44,7 @@ Task<Status> StateStore::write(ClusterState state) {
   membership_ = client_.get_value().membership;
   is_claimed_ = true;
   is_written_ = true;
+  if (state_.clock != clock_proposal_.base) clock_proposal_ = {};
   for (const auto& entry : std::exchange(decided_requests_, {})) {
     const std::shared_ptr<PendingRequest> pending = entry.lock();
     std::erase_if(waiting_requests_, [&](const auto& other) { return other.lock() == pending; });
@@ -54,6 +55,7 @@ Task<Status> StateStore::write(ClusterState state) {
 
 ClusterState StateStore::begin_change() {
   ClusterState state = state_;
+  if (state.clock == clock_proposal_.base) state.clock = clock_proposal_.state;
   decided_requests_.clear();
   std::erase_if(waiting_requests_, kIsAbandoned);
   if (waiting_requests_.empty()) return state;

@@ -27,6 +27,11 @@ class StateStore {
   // Returns the value of the register with the waiting configuration changes applied or refused.
   ClusterState begin_change();
 
+  // Lets begin_change() replace the ClockState `base`, unless the register has another one by then.
+  void propose_clock_state(ClockState base, ClockState state) {
+    clock_proposal_ = {std::move(base), std::move(state)};
+  }
+
   // Whether begin_change() would decide a request during a recovery.
   bool has_request_for_recovery() const;
 
@@ -62,6 +67,11 @@ class StateStore {
     MonotonicValue write_count;  // 1 once its outcome is in the register.
   };
 
+  struct ClockProposal {
+    ClockState base;
+    ClockState state;
+  };
+
   bool must_defer(const PendingRequest& pending, const ClusterStatus& status) const;
   bool can_decide_in_recovery(const ConfigureRequest& request) const;
 
@@ -74,6 +84,7 @@ class StateStore {
   Membership membership_;
   bool is_claimed_ = false;
   bool is_written_ = false;
+  ClockProposal clock_proposal_;
 
   // The call to configure() owns its request, which therefore ends with that call.
   std::vector<std::weak_ptr<PendingRequest>> waiting_requests_;

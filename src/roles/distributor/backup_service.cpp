@@ -2,7 +2,6 @@
 
 #include "roles/distributor/change_describer.h"
 #include "roles/distributor/id_allocation.h"
-#include "roles/distributor/restore_changes.h"
 #include "roles/distributor/tenant_changes.h"
 #include "runtime/ticks.h"
 
@@ -14,8 +13,12 @@ constexpr Duration kRelayTimeout = 10s;
 
 }  // namespace
 
-BackupService::BackupService(RoleContext context, MetadataEditor& editor)
-    : context_(context), editor_(editor), tasks_(context.runtime.get_scheduler()) {
+BackupService::BackupService(RoleContext context, MetadataEditor& editor,
+                             TenantManager& tenant_manager)
+    : context_(context),
+      editor_(editor),
+      tenant_manager_(tenant_manager),
+      tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(maintain_periodically());
 }
 
@@ -37,13 +40,19 @@ void BackupService::add_handlers(rpc::Service& service) {
 }
 
 Task<Status> BackupService::synchronize_metadata() {
-  co_await editor_.synchronize();
+  const Version read_version = co_await editor_.synchronize();
+  read_version_ = std::max(read_version_, read_version);
   const Metadata& metadata = context_.metadata.get_metadata();
   if (metadata.get_teams().empty() ||
       metadata.is_salvage_pending(context_.views.get()->state.history)) {
     co_return make_error(ErrorCode::unavailable, "the storage teams are not ready");
   }
   co_return Status();
+}
+
+LeaseContext BackupService::make_lease_context() const {
+  return {get_state().history.lineage.get_id(), get_state().get_service_seconds(read_version_),
+          choose_next_tenant_number(context_.metadata.get_metadata(), get_state())};
 }
 
 Task<Result<rpc::Empty>> BackupService::commit_edit(Edit edit) {
@@ -60,7 +69,12 @@ Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest 
                       .committed_version = read_version,
                       .instance_id = state.instance_id,
                       .configuration_version = state.configuration.version,
-                      .restores = list_restores(context_.metadata.get_metadata())};
+                      .restores = list_restores(context_.metadata.get_metadata()),
+                      .wall_offset = state.clock.wall_offset};
+  std::erase_if(status.restores, [&](RestoreId restore) {
+    const IncarnationId incarnation = state.history.lineage.get_id();
+    return !check_restore_continues(context_.metadata.get_metadata(), restore, incarnation).is_ok();
+  });
   if (!status.configuration.has_value()) co_return status;
   Result<BackupProgress> progress = co_await context_.transport.call(
       {context_.node.address, kBackupService}, BackupProgressRequest{});
@@ -100,13 +114,15 @@ Task<Result<rpc::Empty>> BackupService::handle_change_lock(ChangeTenantLockReque
 
 Task<Result<rpc::Empty>> BackupService::handle_enable_expiry(EnableExpiryRequest request) {
   co_return co_await commit_edit([&](const Metadata& metadata) {
-    return plan_expiry_change(metadata, request.tenant, ExpiryState::unused);
+    return plan_expiry_change(metadata, request.tenant, ExpiryState::unused,
+                              get_state().expiry_suspension_id);
   });
 }
 
 Task<Result<rpc::Empty>> BackupService::handle_resume_expiry(ResumeExpiryRequest request) {
   co_return co_await commit_edit([&](const Metadata& metadata) {
-    return plan_expiry_change(metadata, request.tenant, ExpiryState::suspended);
+    return plan_expiry_change(metadata, request.tenant, ExpiryState::suspended,
+                              get_state().expiry_suspension_id);
   });
 }
 
@@ -117,8 +133,7 @@ Task<Result<rpc::Empty>> BackupService::handle_purge_tenants(PurgeTenantsRequest
 
 Task<Result<BeginRestoreReply>> BackupService::handle_begin_restore(BeginRestoreRequest request) {
   const Result<rpc::Empty> result = co_await commit_edit([&](const Metadata& metadata) {
-    return plan_restore_begin(metadata, request,
-                              choose_next_tenant_number(metadata, context_.views.get()->state));
+    return plan_restore_begin(metadata, request, make_lease_context());
   });
   CIRRUS_CO_RETURN_IF_ERROR(result);
   BeginRestoreReply reply;
@@ -131,15 +146,23 @@ Task<Result<BeginRestoreReply>> BackupService::handle_begin_restore(BeginRestore
   co_return reply;
 }
 
-Result<rpc::Empty> BackupService::handle_renew_restore(const RenewRestoreRequest& request) {
-  const auto renewal = renewal_times_.find(request.restore);
-  if (renewal != renewal_times_.end()) renewal->second = context_.runtime.get_time();
-  return rpc::Empty{};
+Task<Result<rpc::Empty>> BackupService::handle_renew_restore(RenewRestoreRequest request) {
+  co_return co_await commit_edit([&](const Metadata& metadata) {
+    return plan_restore_renewal(metadata, request.restore, make_lease_context());
+  });
 }
 
 Task<Result<rpc::Empty>> BackupService::handle_publish_restore(PublishRestoreRequest request) {
-  co_return co_await commit_edit(
-      [&](const Metadata& metadata) { return plan_restore_publication(metadata, request); });
+  const Edit publish_tenants = [&](const Metadata& metadata) {
+    return plan_restore_publication(metadata, request, get_state().history.lineage.get_id());
+  };
+  if (!request.replacement.has_value()) co_return co_await commit_edit(publish_tenants);
+  Status status = co_await synchronize_metadata();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  status = co_await tenant_manager_.replace_empty_tenant(request.replacement->default_tenant,
+                                                         publish_tenants);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return rpc::Empty{};
 }
 
 Task<Result<rpc::Empty>> BackupService::handle_abort_restore(AbortRestoreRequest request) {
@@ -157,21 +180,43 @@ Task<> BackupService::maintain_periodically() {
   while (true) {
     co_await sleep_until_tick(context_.runtime, kMaintenanceInterval);
     co_await expire_leases();
+    co_await record_expiry_suspensions();
   }
 }
 
 Task<> BackupService::expire_leases() {
-  const std::vector<RestoreId> restores = list_restores(context_.metadata.get_metadata());
-  std::erase_if(renewal_times_, [&](const auto& renewal) {
-    return !std::ranges::binary_search(restores, renewal.first);
-  });
-  for (const RestoreId restore : restores) {
-    const Instant now = context_.runtime.get_time();
-    const Instant renewal_time = renewal_times_.try_emplace(restore, now).first->second;
-    if (now - renewal_time < RenewRestoreRequest::kLeaseDuration) continue;
-    context_.runtime.log(Severity::warning, "restore_expired",
-                         "deleting the staging tenants of restore {:016x}", restore);
-    static_cast<void>(co_await handle_abort_restore({restore}));
+  const Metadata& metadata = context_.metadata.get_metadata();
+  if (list_restores(metadata).empty()) co_return;
+  const Status status = co_await synchronize_metadata();
+  if (!status.is_ok()) co_return;
+  for (const RestoreId restore : list_restores(metadata)) {
+    static_cast<void>(co_await editor_.commit([&](const Metadata& current) {
+      Changes changes = plan_lease_expiry(current, restore, make_lease_context());
+      if (!changes.empty() && find_restore_lease(current, restore) != nullptr) {
+        context_.runtime.log(Severity::warning, "restore_expired",
+                             "deleting the staging tenants of restore {:016x}", restore);
+      }
+      return changes;
+    }));
+    if (find_restore_lease(metadata, restore) == nullptr) {
+      static_cast<void>(co_await handle_abort_restore({restore}));
+    }
+  }
+}
+
+// Only a salvage can add tenants from before the restore.
+Task<> BackupService::record_expiry_suspensions() {
+  const Metadata& metadata = context_.metadata.get_metadata();
+  const auto suspend_tenants = [this](const Metadata& current) {
+    return plan_expiry_suspensions(current, get_state().expiry_suspension_id);
+  };
+  while (get_state().expiry_suspension_id != 0 &&
+         suspended_salvage_version_ != metadata.get_salvage_version()) {
+    const Result<rpc::Empty> result = co_await commit_edit(suspend_tenants);
+    if (!result.is_ok()) co_return;
+    if (suspend_tenants(metadata).empty()) {
+      suspended_salvage_version_ = metadata.get_salvage_version();
+    }
   }
 }
 

@@ -60,7 +60,7 @@ class Distributor final : public Role {
         salvager_(context, editor_, health_table_, options.salvage_timeout),
         tenant_manager_(context, editor_, options.measurement_interval),
         size_monitor_(context, editor_, health_table_, options.measurement_interval),
-        backup_service_(context, editor_),
+        backup_service_(context, editor_, tenant_manager_),
         feed_trimmer_(context, editor_),
         service_(context.transport, service),
         tasks_(context.runtime.get_scheduler()) {
@@ -77,6 +77,7 @@ class Distributor final : public Role {
 
   std::vector<Metric> get_metrics() const override {
     return {{"tenants", static_cast<double>(get_metadata().count_visible_tenants())},
+            make_metric("expiry_suspended_tenants", get_metadata().get_suspended_tenants().size()),
             {"teams", static_cast<double>(get_metadata().get_teams().size())},
             {"shards", static_cast<double>(get_metadata().get_shards().size())},
             {"moving_shards", static_cast<double>(mover_.get_running_move_count())},

@@ -127,16 +127,34 @@ Result<Changes> plan_lock_change(const Metadata& metadata, const ChangeTenantLoc
                     request.lock_change_count, tenant->lock_change_count);
 }
 
-Result<Changes> plan_expiry_change(const Metadata& metadata, TenantId id, ExpiryState state) {
+Result<Changes> plan_expiry_change(const Metadata& metadata, TenantId id, ExpiryState state,
+                                   IncarnationId suspension_id) {
   const TenantInfo* tenant = metadata.find_tenant(id);
   if (tenant == nullptr) {
     return make_error(ErrorCode::tenant_not_found, "tenant {:016x} has been deleted", id);
   }
-  if (tenant->expiry != state) return Changes{};
+  const bool is_suspended =
+      tenant->expiry != ExpiryState::unused && !tenant->is_expiry_active(suspension_id);
+  if ((is_suspended ? ExpiryState::suspended : tenant->expiry) != state) return Changes{};
   PutTenant change{*tenant};
   change.tenant.expiry =
       is_staging_name(tenant->name) ? ExpiryState::suspended : ExpiryState::active;
+  change.tenant.expiry_suspension_id = suspension_id;
   return Changes{std::move(change)};
+}
+
+Changes plan_expiry_suspensions(const Metadata& metadata, IncarnationId suspension_id) {
+  constexpr size_t kMaxChangeCount = 1000;
+  Changes changes;
+  for (const auto& [name, id] : metadata.get_expiring_tenants()) {
+    const TenantInfo& tenant = *metadata.find_tenant(id);
+    if (tenant.is_expiry_active(suspension_id)) continue;
+    PutTenant change{tenant};
+    change.tenant.expiry = ExpiryState::suspended;
+    changes.emplace_back(std::move(change));
+    if (changes.size() == kMaxChangeCount) break;
+  }
+  return changes;
 }
 
 Result<Changes> plan_tenant_purge(const Metadata& metadata, const PurgeTenantsRequest& request) {

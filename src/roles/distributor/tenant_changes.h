@@ -21,7 +21,11 @@ Changes plan_tenant_locks(const Metadata& metadata, const std::vector<TenantId>&
 
 Result<Changes> plan_lock_change(const Metadata& metadata, const ChangeTenantLockRequest& request);
 // Ends the tenant's ExpiryState `state`, if it has that one.
-Result<Changes> plan_expiry_change(const Metadata& metadata, TenantId id, ExpiryState state);
+Result<Changes> plan_expiry_change(const Metadata& metadata, TenantId id, ExpiryState state,
+                                   IncarnationId suspension_id);
+
+// Records, for a bounded number of tenants, that a restore from disk snapshots suspends expiry.
+Changes plan_expiry_suspensions(const Metadata& metadata, IncarnationId suspension_id);
 Result<Changes> plan_tenant_purge(const Metadata& metadata, const PurgeTenantsRequest& request);
 
 }  // namespace cirrus::distributor

@@ -133,8 +133,10 @@ Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsReques
   if (const std::optional<Status> recorded_status = find_recorded_status(request)) {
     co_return make_reply(request.request_id, *recorded_status);
   }
+  const Edit edit = [&](const Metadata& metadata) { return plan_changes(metadata, request); };
   Status status = Error{ErrorCode::stale_metadata, {}};
-  while (status.has_error(ErrorCode::stale_metadata)) status = co_await apply_request(request);
+  while (status.has_error(ErrorCode::stale_metadata))
+    status = co_await apply_request(request, edit);
   if (!status.has_error(ErrorCode::commit_expired)) {
     for (const TenantId id : request.deleted_tenants) empty_tenants_.erase(id);
   }
@@ -142,9 +144,22 @@ Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsReques
   co_return make_reply(request.request_id, status);
 }
 
-Task<Result<bool>> TenantManager::lock_tenants(const ChangeTenantsRequest& request) {
+Task<Status> TenantManager::replace_empty_tenant(TenantId tenant, Edit edit) {
+  const ChangeTenantsRequest request{.deleted_tenants = {tenant}};
+  const Mutex::Guard guard = co_await deletion_mutex_.lock();
+  const absl::Cleanup forget_check = [this, tenant] { empty_tenants_.erase(tenant); };
+  Status status = Error{ErrorCode::stale_metadata, {}};
+  while (status.has_error(ErrorCode::stale_metadata))
+    status = co_await apply_request(request, edit);
+  empty_tenants_.erase(tenant);
+  if (!status.is_ok()) co_await unlock_tenants(request.deleted_tenants);
+  co_return status;
+}
+
+Task<Result<bool>> TenantManager::lock_tenants(const ChangeTenantsRequest& request,
+                                               const Edit& edit) {
   const auto plan_locks = [&](const Metadata& metadata) -> Result<Changes> {
-    CIRRUS_RETURN_IF_ERROR(plan_changes(metadata, request));
+    CIRRUS_RETURN_IF_ERROR(edit(metadata));
     const int64_t count = editor_.get_foreign_delta_count();
     if (std::exchange(lock_foreign_delta_count_, count) != count) empty_tenants_.clear();
     return plan_tenant_locks(metadata, request.deleted_tenants, true);
@@ -165,17 +180,17 @@ Task<Result<bool>> TenantManager::lock_tenants(const ChangeTenantsRequest& reque
 
 // Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
 // after the lock's version.
-Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request) {
+Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request, const Edit& edit) {
   const auto change_tenants = [&](const Metadata& metadata) -> Result<Changes> {
     if (!request.deleted_tenants.empty() &&
         lock_foreign_delta_count_ != editor_.get_foreign_delta_count()) {
       CIRRUS_PROBE("another distributor may have unlocked a tenant during its deletion");
       return Error{ErrorCode::stale_metadata, {}};
     }
-    return plan_changes(metadata, request);
+    return edit(metadata);
   };
   if (!request.deleted_tenants.empty()) {
-    const Result<bool> were_reads_current = co_await lock_tenants(request);
+    const Result<bool> were_reads_current = co_await lock_tenants(request, edit);
     CIRRUS_CO_RETURN_IF_ERROR(were_reads_current);
     const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
     if (emptiness.has_error(ErrorCode::tenant_not_empty) && request.key_reads.has_value()) {

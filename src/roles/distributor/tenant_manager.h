@@ -15,6 +15,9 @@ class TenantManager {
   // Requires: `service` is destroyed before the manager.
   void add_handlers(rpc::Service& service);
 
+  // Commits `edit`, which removes `tenant` if that exists. Fails with tenant_not_empty.
+  Task<Status> replace_empty_tenant(TenantId tenant, Edit edit);
+
  private:
   Task<Result<ListTenantsReply>> handle_list(ListTenantsRequest request);
   Task<Result<TenantChangeReply>> handle_change(ChangeTenantsRequest request);
@@ -33,9 +36,9 @@ class TenantManager {
   Task<Status> commit_once(const Request& request, Edit edit, std::optional<KeyReads> key_reads,
                            bool is_applied = true);
   Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
-  Task<Status> apply_request(const ChangeTenantsRequest& request);
+  Task<Status> apply_request(const ChangeTenantsRequest& request, const Edit& edit);
   // Returns whether the key reads of `request` were current at the version of the lock.
-  Task<Result<bool>> lock_tenants(const ChangeTenantsRequest& request);
+  Task<Result<bool>> lock_tenants(const ChangeTenantsRequest& request, const Edit& edit);
   Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
   // Ignores the tenants that are not in `empty_tenants_`.
   void set_unlock_deadline(const std::vector<TenantId>& tenants, Instant deadline);

@@ -9,9 +9,11 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/checksum.h"
 #include "runtime/real/event_poller.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/standard_error.h"
@@ -78,6 +80,14 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
+// If the kernel's id is hidden, each start of the process counts as a boot.
+uint64_t read_machine_boot_id() {
+  std::string text;
+  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), text);
+  if (text.empty()) text = fmt::format("{}/{}", getpid(), read_clock(CLOCK_REALTIME).count());
+  return compute_checksum(text) | 1;
+}
+
 std::string format_event(Severity severity, std::string_view event, std::string_view message) {
   constexpr std::array kSeverityNames{"debug", "info", "warning", "error"};
   const Duration since_epoch = std::chrono::system_clock::now().time_since_epoch();
@@ -136,6 +146,11 @@ Instant RealRuntime::get_current_time() const {
 }
 
 UnixTime RealRuntime::read_wall_clock() const { return read_clock(CLOCK_REALTIME); }
+
+BootClock RealRuntime::read_boot_clock() const {
+  static const uint64_t machine_boot_id = read_machine_boot_id();
+  return {machine_boot_id, read_clock(CLOCK_BOOTTIME)};
+}
 
 Result<std::shared_ptr<ObjectStore>> RealRuntime::open_object_store(
     const ObjectStoreLocation& location) {

@@ -55,6 +55,7 @@ class RealRuntime final : public Runtime {
   Instant get_current_time() const override;
   Network& get_network() override { return *network_; }
   UnixTime read_wall_clock() const override;
+  BootClock read_boot_clock() const override;
   Disk& get_disk() override;
   Result<std::shared_ptr<ObjectStore>> open_object_store(
       const ObjectStoreLocation& location) override;

@@ -82,6 +82,22 @@ bool advance_clock(FaultContext& context, Process& target) {
   return true;
 }
 
+// A shared time server gives all nodes a wrong time, for less long than a lasting step.
+bool step_wall_clocks(FaultContext& context, Process& /*target*/) {
+  const std::optional<ClusterView>& view = context.snapshot.view;
+  if (!view.has_value() || view->state.clock.anchors.size() < view->state.coordinators.size()) {
+    return false;
+  }
+  const Duration size = context.draw_duration() * 10'000;
+  const Duration error = context.random.draw_boolean() ? size : -size;
+  const Duration duration = std::min<Duration>(context.draw_duration(), 10s);
+  for (Process* node : context.get_nodes()) {
+    node->set_wall_clock_error(error);
+    context.end_fault_after(duration, [node] { node->set_wall_clock_error(0s); });
+  }
+  return true;
+}
+
 constexpr auto kFaults = std::to_array<FaultKind>({
     {"crash", FaultLevel::transient, crash_node},
     {"zone_upgrade", FaultLevel::transient, upgrade_zone},
@@ -92,6 +108,7 @@ constexpr auto kFaults = std::to_array<FaultKind>({
     {"client_failure", FaultLevel::transient, disturb_client},
     {"clock_skew", FaultLevel::transient, skew_clock},
     {"clock_jump", FaultLevel::transient, advance_clock},
+    {"wall_clock_step", FaultLevel::transient, step_wall_clocks},
 });
 
 }  // namespace

@@ -42,6 +42,11 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
     return process_.world_.get_wall_time() + process_.wall_clock_error_;
   }
 
+  BootClock read_boot_clock() const override {
+    return {(uint64_t{process_.index_} << 32) + process_.boot_count_,
+            process_.world_.get_time() - process_.boot_time_};
+  }
+
   Result<std::shared_ptr<ObjectStore>> open_object_store(
       const ObjectStoreLocation& location) override {
     return process_.world_.get_object_store(location.url);
@@ -137,6 +142,7 @@ void Process::crash() {
 void Process::lose_power(std::optional<PowerLossModel> model) {
   if (!has_power_) return;
   has_power_ = false;
+  wall_clock_error_ = 0s;
   stop();
   if (!model.has_value()) model = PowerLossModel::draw(world_.get_random());
   device_.image.lose_power(*model, world_.get_random());
@@ -164,7 +170,11 @@ void Process::release_memory() {
 void Process::restart() {
   CIRRUS_ASSERT(!is_in_turn_, "process {} cannot restart within its own turn", name_);
   crash();
-  if (!std::exchange(has_power_, true)) world_.get_network().retransmit_all();
+  if (!std::exchange(has_power_, true)) {
+    ++boot_count_;
+    boot_time_ = world_.get_time();
+    world_.get_network().retransmit_all();
+  }
   is_running_ = true;
   exit_error_.reset();
   runtimes_.push_back(std::make_unique<SimulatedRuntime>(*this));

@@ -90,7 +90,9 @@ class Process {
   // From now on the clock gains this many microseconds a second; it may be negative.
   void set_clock_drift(int64_t parts_per_million);
   void advance_clock(Duration jump);
+  // A loss of power ends the error.
   void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
+  void advance_boot_clock(Duration jump) { boot_time_ -= jump; }
 
   // Gives direct access to the files, the capacity, the slowdown and injected write errors.
   DiskDevice& get_device() { return device_; }
@@ -161,6 +163,8 @@ class Process {
   int64_t clock_drift_parts_per_million_ = 0;
   Duration suspended_time_{};
   Duration wall_clock_error_{};
+  uint64_t boot_count_ = 1;
+  Duration boot_time_{};  // The world time at which the boot clock read 0.
 
   uint64_t resident_bytes_ = 0;
   int64_t cpu_slowdown_ = 1;

@@ -100,7 +100,9 @@ Task<> ExpirySweeper::schedule_sweeps() {
       }
       const UnixTime due_time = latest_due_time - get_sweep_delay(tenant);
       const TenantInfo* info = state_.context.metadata.get_metadata().find_tenant(tenant);
-      if (info != nullptr && !info->is_read_only() && index.has_due_range(tenant, due_time)) {
+      const IncarnationId suspension_id = state_.context.views.get()->state.expiry_suspension_id;
+      if (info != nullptr && !info->is_read_only() && info->is_expiry_active(suspension_id) &&
+          index.has_due_range(tenant, due_time)) {
         due_tenants.emplace_back(tenant, due_time);
       }
     }

@@ -1,0 +1,129 @@
+#include "cluster/clock_measurement.h"
+
+#include <algorithm>
+#include <list>
+
+#include "rpc/service_ids.h"
+
+namespace cirrus {
+namespace {
+
+constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kSufficientWidth = 50ms;
+
+struct ClockBounds {
+  std::vector<TimeBounds> wall;
+  std::vector<TimeBounds> elapsed;  // Of the readings with an anchor.
+};
+
+ClockBounds list_bounds(const std::vector<ClockReading>& readings, const ClockState& state) {
+  ClockBounds bounds;
+  for (const ClockReading& reading : readings) {
+    bounds.wall.push_back(reading.get_wall_bounds(state));
+    if (const auto elapsed = reading.find_elapsed_bounds(state)) bounds.elapsed.push_back(*elapsed);
+  }
+  return bounds;
+}
+
+bool are_readings_sufficient(const std::vector<ClockReading>& readings, size_t clock_count,
+                             const ClockState& state) {
+  const auto is_median_known = [clock_count](const std::vector<TimeBounds>& bounds) {
+    const std::optional<TimeBounds> median = bound_median(bounds, clock_count);
+    return median.has_value() && median->get_width() <= kSufficientWidth;
+  };
+  const ClockBounds bounds = list_bounds(readings, state);
+  return is_median_known(bounds.wall) && (state.anchors.empty() || is_median_known(bounds.elapsed));
+}
+
+}  // namespace
+
+Duration TimeBounds::get_distance_to(const TimeBounds& other) const {
+  if (other.earliest > latest) return other.earliest - latest;
+  return std::min<Duration>(other.latest - earliest, 0s);
+}
+
+std::optional<TimeBounds> bound_median(const std::vector<TimeBounds>& readings,
+                                       size_t clock_count) {
+  const size_t majority = clock_count / 2 + 1;
+  if (readings.size() < majority) return std::nullopt;
+  std::vector<UnixTime> earliest_times;
+  std::vector<UnixTime> latest_times;
+  for (const auto& [earliest, latest] : readings) {
+    earliest_times.push_back(earliest);
+    latest_times.push_back(latest);
+  }
+  std::ranges::sort(earliest_times, std::greater());
+  std::ranges::sort(latest_times);
+  return TimeBounds{earliest_times[majority - 1], latest_times[majority - 1]};
+}
+
+std::optional<Duration> ClockMeasurement::find_disagreement() const {
+  const Duration distance = elapsed.get_distance_to(wall);
+  return abs(distance) > kTolerance ? std::optional(distance) : std::nullopt;
+}
+
+// A deadline that followed a step of the wall clocks would be wrong once they have returned. So
+// they only select a time within the uncertainty of the boot clocks.
+TimeBounds ClockMeasurement::get_bounds() const {
+  return {std::min(wall.earliest, elapsed.earliest),
+          std::clamp(wall.latest, std::min(elapsed.latest, elapsed.earliest + kTolerance),
+                     elapsed.latest + kTolerance)};
+}
+
+TimeBounds ClockReading::get_wall_bounds(const ClockState& state) const {
+  const UnixTime time = reply.time - state.wall_offset;
+  return {time - round_trip, time};
+}
+
+std::optional<TimeBounds> ClockReading::find_elapsed_bounds(const ClockState& state) const {
+  const auto anchor = std::ranges::find(state.anchors, node, &ClockAnchor::node);
+  if (anchor == state.anchors.end() || anchor->machine_boot_id != reply.machine_boot_id) {
+    return std::nullopt;
+  }
+  const UnixTime time = anchor->boot_time + reply.time_since_boot;
+  return TimeBounds{time - round_trip, time};
+}
+
+std::optional<ClockMeasurement> combine_readings(const std::vector<ClockReading>& readings,
+                                                 size_t clock_count, const ClockState& state) {
+  const ClockBounds bounds = list_bounds(readings, state);
+  const std::optional<TimeBounds> wall = bound_median(bounds.wall, clock_count);
+  if (!wall.has_value()) return std::nullopt;
+  // A rebooted machine does not know the elapsed time, and so has no vote on it.
+  const TimeBounds elapsed = bound_median(bounds.elapsed, bounds.elapsed.size()).value_or(*wall);
+  return ClockMeasurement{*wall, elapsed, state.wall_offset};
+}
+
+Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
+                                            std::vector<NodeInfo> coordinators, ClockState state,
+                                            ReadingScope scope) {
+  Runtime& runtime = transport.get_runtime();
+  Condition answered;
+  const Instant start_time = runtime.get_current_time();
+  const Instant end_time = runtime.get_time() + kRequestTimeout;
+  std::list<std::pair<NodeId, rpc::Call<WallClockReply>>> calls;
+  for (const NodeInfo& node : coordinators) {
+    calls.emplace_back(node.id, transport.call({node.address, kBackupService}, WallClockRequest{}));
+    calls.back().second.set_listener(answered);
+  }
+  std::vector<ClockReading> readings;
+  while (true) {
+    calls.remove_if([&](auto& entry) {
+      auto& [node, call] = entry;
+      if (!call.is_ready()) return false;
+      const Result<WallClockReply> reply = call.take_result();
+      if (reply.is_ok())
+        readings.push_back({node, *reply, runtime.get_current_time() - start_time});
+      return true;
+    });
+    const Duration timeout = end_time - runtime.get_time();
+    if (calls.empty() || timeout <= 0s ||
+        (scope == ReadingScope::sufficient &&
+         are_readings_sufficient(readings, coordinators.size(), state))) {
+      co_return readings;
+    }
+    co_await answered.wait(timeout);
+  }
+}
+
+}  // namespace cirrus

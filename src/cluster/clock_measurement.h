@@ -1,0 +1,75 @@
+#pragma once
+
+// One reading of the coordinators' clocks, and what it says about the cluster's time.
+//
+// That time has two sources: the median wall clock, less ClockState::wall_offset, and the median of
+// the anchored boot clocks. A deadline has passed only if both say so. Without any anchor, as after
+// a reboot of all coordinators, the wall clocks alone measure the time since the last one.
+
+#include <optional>
+#include <vector>
+
+#include "protocol/cluster_state.h"
+#include "protocol/wall_clock_messages.h"
+#include "rpc/transport.h"
+
+namespace cirrus {
+
+struct TimeBounds {
+  UnixTime earliest{};
+  UnixTime latest{};
+
+  Duration get_width() const { return latest - earliest; }
+  // How far `other` lies after these bounds, or before them if negative; 0 if they overlap.
+  Duration get_distance_to(const TimeBounds& other) const;
+};
+
+// Bounds the median of `clock_count` clocks from the `readings` of some of them, whatever the
+// others show. Empty unless a majority has been read.
+std::optional<TimeBounds> bound_median(const std::vector<TimeBounds>& readings, size_t clock_count);
+
+// Both sources of the cluster's time at one instant.
+struct ClockMeasurement {
+  // The sources agree while they are at most this far apart.
+  static constexpr Duration kTolerance = 250ms;
+  static constexpr Duration kMaxWidth = 1s;
+
+  TimeBounds wall;  // Without `wall_offset`.
+  TimeBounds elapsed;
+  Duration wall_offset{};
+
+  // False if the wall clocks that have not answered could change the median by over kMaxWidth.
+  bool is_certain() const { return wall.get_width() <= kMaxWidth; }
+  // How far the wall clocks are ahead of the elapsed time. Empty within kTolerance.
+  std::optional<Duration> find_disagreement() const;
+  // Deadlines begin at `latest`, and have passed at `earliest`. Requires: is_certain().
+  TimeBounds get_bounds() const;
+  // The best estimate of a time that has passed, however uncertain the median is.
+  UnixTime estimate_time() const { return std::min(elapsed.earliest, wall.latest); }
+};
+
+struct ClockReading {
+  NodeId node = 0;
+  WallClockReply reply;
+  Duration round_trip{};
+
+  // Bound the node's clocks at the time of the request.
+  TimeBounds get_wall_bounds(const ClockState& state) const;
+  std::optional<TimeBounds> find_elapsed_bounds(const ClockState& state) const;
+};
+
+// Empty unless `readings` are from a majority of the `clock_count` coordinators.
+std::optional<ClockMeasurement> combine_readings(const std::vector<ClockReading>& readings,
+                                                 size_t clock_count, const ClockState& state);
+
+enum class ReadingScope : uint8_t {
+  sufficient,  // It ends once the remaining answers cannot change the measurement.
+  all,
+};
+
+// Requests the readings at the time of the call, and waits for them for at most a second.
+Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
+                                            std::vector<NodeInfo> coordinators, ClockState state,
+                                            ReadingScope scope);
+
+}  // namespace cirrus
