@@ -14,6 +14,7 @@
 #include "protocol/history.h"
 #include "protocol/recovery_plan.h"
 #include "protocol/team_suspension.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus {
 
@@ -62,8 +63,10 @@ struct DrainTarget {
   CIRRUS_STORED_FIELDS((1, address), (2, zone), (3, availability_zone));
 
   bool contains(const NodeInfo& node) const {
-    if (!zone.empty()) return node.zone == zone;
-    if (!availability_zone.empty()) return node.availability_zone == availability_zone;
+    if (!zone.empty()) return is_same_zone_label(node.zone, zone);
+    if (!availability_zone.empty()) {
+      return is_same_zone_label(node.availability_zone, availability_zone);
+    }
     return node.address.host == address || node.address.to_string() == address;
   }
 
