@@ -12,6 +12,9 @@ expiry state tells the two kinds apart only until its first deadline.
 
 **Tests.** `ValueMigration.PlainValuesWithTheDeadlineMarkerGetOneHeader`, and `test_values_of_format_2_with_the_deadline_marker_stay_whole` on an archive of the real 0.3.0.
 
-**Cost.** 16 bytes for each deadline in RocksDB.
+**A regression of the fix,** which a model found by returning to 0.4.0: that release accepted the directory, ignored the mark, and stored headers that were then read as plain values.
+The disk format is now 4, so it refuses. It can still receive the mark with a checkpoint, so the upgrade from format 3 removes it; the archive of 0.4.0 tests that.
+
+**Cost.** Disk format 4, and 16 bytes for each deadline in RocksDB.
 
 **No fix exists** for an engine that 0.4.0 has already opened: such a value and a header of that release are the same bytes in the same tables.

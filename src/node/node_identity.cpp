@@ -34,14 +34,14 @@ Result<std::vector<NodeIdentity>> read_intact_copies(FileSystem& file_system) {
   return copies;
 }
 
-// Must precede each write of the identity, whose format alone shows that no release of disk format
-// 3 has run in this directory.
+// Must precede each write of the identity, whose format alone shows which release has last written
+// the engines. One of format 3 ignores the mark, which it may have received with a checkpoint.
 Status mark_engines_of_earlier_formats(FileSystem& file_system) {
   for (const char* name : kIdentityFileNames) {
     uint32_t format_version = 0;
     if (!read_checked_file(file_system, name, &format_version).is_ok()) continue;
-    return format_version > kLastPlainValueFormat ? Status()
-                                                  : storage::mark_plain_values(file_system, "");
+    if (format_version > kLastPlainValueFormat + 1) return {};
+    return storage::mark_plain_values(file_system, "", format_version <= kLastPlainValueFormat);
   }
   return {};
 }

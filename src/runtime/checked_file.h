@@ -9,7 +9,7 @@
 namespace cirrus {
 
 // The version of every structure that a node stores. docs/formats.md describes it.
-inline constexpr uint32_t kDiskFormatVersion = 3;
+inline constexpr uint32_t kDiskFormatVersion = 4;
 // Engines and logs up to this format hold values without the header of protocol/stored_value.h.
 inline constexpr uint32_t kLastPlainValueFormat = 2;
 

@@ -17,7 +17,7 @@ from harness import REPOSITORY, LocalCluster, make_command, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
 ARCHIVED_FORMATS = {"disk-format-1": 1, "disk-format-2": 2, "release-0.3.0": 2, "release-0.4.0": 3}
-CURRENT_FORMAT = 3
+CURRENT_FORMAT = 4
 REPAIR_EVENT_PATTERN = re.compile("damaged|checkpoint|undecodable")
 
 
@@ -200,6 +200,9 @@ def check_session_rows(cluster, tenant_name):
 def test_deadlines_feeds_backups_and_a_half_converted_copy_survive(tmp_path, monkeypatch):
     with tarfile.open(FIXTURE_DIRECTORY / "release-0.4.0-services.tar.xz") as archive:
         archive.extractall(tmp_path)
+    # A node of 0.4.0 keeps this file of a teammate's checkpoint, but does not obey it.
+    for engine_directory in tmp_path.glob("*/storage/engine-*"):
+        (engine_directory / "plain-values").touch()
     monkeypatch.chdir(tmp_path)
     backup_url = services_content.BACKUP_URL
     with FixedAddressCluster(tmp_path) as cluster:

@@ -4,21 +4,22 @@
 
 namespace cirrus::storage {
 
-Status mark_plain_values(FileSystem& file_system, const std::string& directory) {
+Status mark_plain_values(FileSystem& file_system, const std::string& directory, bool is_plain) {
   const Result<std::vector<std::string>> names = file_system.list_directory(directory);
   // An operator may have replaced a quarantine directory by an archive.
   if (!names.is_ok() && directory.starts_with("quarantine-")) return {};
   CIRRUS_RETURN_IF_ERROR(names);
   if (std::ranges::count(*names, "CURRENT") > 0) {
-    CIRRUS_RETURN_IF_ERROR(file_system.open_file(
-        fmt::format("{}/{}", directory, kPlainValuesFileName), OpenMode::truncate));
+    const std::string path = fmt::format("{}/{}", directory, kPlainValuesFileName);
+    CIRRUS_RETURN_IF_ERROR(is_plain ? file_system.open_file(path, OpenMode::truncate).to_status()
+                                    : file_system.remove_recursively(path));
     return file_system.sync_directory(directory);
   }
   for (const std::string& name : *names) {
     const bool is_engine = name.starts_with("engine-") && name.find('.') == std::string::npos;
     if (!is_engine && name != "storage" && !name.starts_with("quarantine-")) continue;
-    CIRRUS_RETURN_IF_ERROR(
-        mark_plain_values(file_system, directory.empty() ? name : directory + "/" + name));
+    CIRRUS_RETURN_IF_ERROR(mark_plain_values(
+        file_system, directory.empty() ? name : directory + "/" + name, is_plain));
   }
   return {};
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Disk formats 1 and 2 store plain values, and format 3 stores StoredValues. The tables of RocksDB
+// Disk formats 1 and 2 store plain values, and later ones StoredValues. The tables of RocksDB
 // do not show which they hold, so a file in the engine's directory does. Both functions block.
 
 #include "runtime/file_system.h"
@@ -9,9 +9,10 @@ namespace cirrus::storage {
 
 inline constexpr std::string_view kPlainValuesFileName = "plain-values";
 
-// Durably creates that file in each RocksDB directory at or below `directory`.
-// Requires: only releases of disk format 1 or 2 have written those engines.
-Status mark_plain_values(FileSystem& file_system, const std::string& directory);
+// Durably creates or removes that file in each RocksDB directory at or below `directory`.
+// Requires: with `is_plain`, only releases of disk format 1 or 2 have written those engines.
+Status mark_plain_values(FileSystem& file_system, const std::string& directory,
+                         bool is_plain = true);
 
 Result<bool> has_plain_values(FileSystem& file_system, const std::string& engine_directory);
 
