@@ -61,6 +61,8 @@ Database::Database(Runtime& runtime, ClusterFile cluster_file, DatabaseOptions o
 
 Database::~Database() = default;
 
+Status Database::check_health() const { return context_->follower.check_health(); }
+
 Task<Status> Database::wait_until_connected(Duration timeout) {
   return context_->follower.wait_for_view(timeout);
 }

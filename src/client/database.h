@@ -67,6 +67,9 @@ class Database {
   // cause.
   Task<Status> wait_until_connected(Duration timeout = kNoTimeout);
 
+  // Fails with the cause while the client reaches no node of its cluster. Sends no request.
+  Status check_health() const;
+
   // Sends no request. If the tenant does not exist, reads and commits fail with tenant_not_found.
   Tenant open_tenant(BytesView name);
   Tenant get_default_tenant() const;

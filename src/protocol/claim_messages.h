@@ -19,7 +19,10 @@ struct ClaimResult {
   bool is_limited = false;        // Whether a limit has ended the scan.
   bool has_skipped_rows = false;  // Whether the scan has passed over rows of other claims.
   bool is_waiting = false;        // If set, another item follows.
-  CIRRUS_FIELDS((1, keys), (2, is_limited), (3, has_skipped_rows), (4, is_waiting));
+  bool should_repeat =
+      false;  // If set, the wait has ended early; see ClaimRowsRequest::can_repeat.
+  CIRRUS_FIELDS((1, keys), (2, is_limited), (3, has_skipped_rows), (4, is_waiting),
+                (5, should_repeat));
 };
 
 // Claims the first unclaimed rows of `range` at the node's committed version, which is at least
@@ -36,8 +39,11 @@ struct ClaimRowsRequest {
   bool is_reverse = false;
   // If set, the request waits while all rows are claimed, and this long while there are no rows.
   std::optional<uint32_t> wait_milliseconds;
+  // If set, the lapse of a claim ends the wait, and the client repeats the request. Only running
+  // clients then compete for the row.
+  bool can_repeat = false;
   CIRRUS_FIELDS((1, context), (2, claim_id), (3, range), (4, row_limit), (5, byte_limit),
-                (6, is_reverse), (7, wait_milliseconds));
+                (6, is_reverse), (7, wait_milliseconds), (8, can_repeat));
 };
 
 // Precedes the close of the stream if the attempt has committed. The claim then lasts until the

@@ -75,7 +75,7 @@ fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
 }
 
 Task<Bytes> describe_client(DatabaseHandle& handle) {
-  const Status status = co_await handle.database->wait_until_connected(Duration::zero());
+  const Status status = handle.database->check_health();
   nlohmann::json description{{"Healthy", status.is_ok()},
                              {"ConnectionRecord", handle.cluster_file.to_string()}};
   if (!status.is_ok()) description["Error"] = status.get_error().to_string();

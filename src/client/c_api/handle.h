@@ -33,10 +33,14 @@ class Handle {
   }
   bool has_operations() const { return operation_count_.load() > 0; }
 
+  // For a command that ends the attempt.
+  Urgency get_interruption_urgency() const {
+    return may_hold_claims_.load(std::memory_order_relaxed) ? Urgency::immediate : get_urgency();
+  }
+
   // Posts a command that ends operations, which another thread may be starting meanwhile.
   void post_interruption(const auto& command) {
-    const Urgency urgency =
-        may_hold_claims_.load(std::memory_order_relaxed) ? Urgency::immediate : get_urgency();
+    const Urgency urgency = get_interruption_urgency();
     thread_->post(urgency, command);
     // An operation that precedes the command in the queue has been counted by now.
     if (urgency == Urgency::deferred && has_operations()) {

@@ -98,7 +98,7 @@ fdb_error_t fdb_tenant_create_transaction(FDBTenant* tenant, FDBTransaction** tr
 }
 
 void fdb_transaction_destroy(FDBTransaction* transaction) {
-  transaction->get_thread().post_destruction(transaction->get_urgency(), *transaction);
+  transaction->get_thread().post_destruction(transaction->get_interruption_urgency(), *transaction);
 }
 
 void fdb_transaction_cancel(FDBTransaction* transaction) {

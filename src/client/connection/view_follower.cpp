@@ -58,6 +58,11 @@ Status ViewFollower::check_cluster() const {
   return history_status_.has_error(ErrorCode::history_diverged) ? history_status_ : Status();
 }
 
+Status ViewFollower::check_health() const {
+  CIRRUS_RETURN_IF_ERROR(check_cluster());
+  return view_.has_value() && !has_check_failed_ ? Status() : connection_error_;
+}
+
 void ViewFollower::suspect_view() {
   is_view_suspected_ = true;
   view_suspected_.notify_all();
@@ -83,6 +88,7 @@ Task<> ViewFollower::run_checks() {
   const Duration max_delay = kMaxSlowdown * options_.stall_timeout;
   for (uint32_t failure_count = 0;;) {
     if (!co_await check_view(std::exchange(is_view_suspected_, false))) {
+      has_check_failed_ = !is_confirmed_;
       co_await sleep_for(draw_backoff(random, failure_count++ / kFailuresPerDoubling,
                                       options_.stall_timeout, max_delay));
       if (!is_confirmed_) continue;
@@ -253,6 +259,7 @@ Task<> ViewFollower::read_views(Address node) {
     if (should_adopt(*view)) adopt_view(*std::move(view));
     if (is_confirmed_) continue;
     is_confirmed_ = true;
+    has_check_failed_ = false;
     source_ = node;
     stream_changed_.notify_all();
   }

@@ -37,6 +37,9 @@ class ViewFollower {
   // history than its own.
   Status check_cluster() const;
 
+  // Also fails while there is no view, or no node has confirmed it since a check has failed.
+  Status check_health() const;
+
   Suspension wait_for_change(Duration timeout) { return view_changed_.wait(timeout); }
 
   // Reports that a role in the view failed or stalled.
@@ -82,6 +85,7 @@ class ViewFollower {
   Address source_;
   // Whether it did so in the latest check, and its stream has not ended.
   bool is_confirmed_ = false;
+  bool has_check_failed_ = false;  // Since the last confirmation.
   // The open streams of the latest check that have delivered nothing yet.
   std::set<Address> pending_nodes_;
   Condition stream_changed_;

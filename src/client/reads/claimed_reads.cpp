@@ -22,7 +22,9 @@ Task<Result<ClaimResult>> claim_at_replicas(Attempt& attempt, const ReplicaSet& 
     return !replica->is_avoided(now);
   });
   Result<ClaimResult> result = Error{ErrorCode::wrong_shard, {}};
-  for (Replica* replica : replicas) {
+  request.can_repeat = true;
+  for (size_t index = 0; index < replicas.size();) {
+    Replica* replica = replicas[index];
     request.claim_id = context.runtime.get_random().draw_bits();
     const Instant send_time = context.runtime.get_time();
     auto stream = context.transport.open_stream(replica->get_endpoint(), request);
@@ -35,13 +37,19 @@ Task<Result<ClaimResult>> claim_at_replicas(Attempt& attempt, const ReplicaSet& 
       attempt.get_claims().add_claim(replica->get_endpoint(), request.claim_id, std::move(stream),
                                      result->keys);
     }
-    if (result.is_ok() || result.has_error(ErrorCode::tenant_throttled) ||
-        StorageReader::is_permanent_for_shard(result.get_error())) {
+    if (result.is_ok() && result->should_repeat && request.can_repeat) {
+      CIRRUS_PROBE("client repeats a claim after the lapse of another");
+      // Each request may wait for claimed rows beyond its own wait, so the repetitions must end.
+      request.can_repeat = request.wait_milliseconds > 0U;
+    } else if (result.is_ok() || result.has_error(ErrorCode::tenant_throttled) ||
+               StorageReader::is_permanent_for_shard(result.get_error())) {
       break;
-    }
-    CIRRUS_PROBE("client asks another replica for a claim");
-    if (!result.has_error(ErrorCode::wrong_shard)) {
-      replica->record_failure(context.runtime.get_time());
+    } else {
+      CIRRUS_PROBE("client asks another replica for a claim");
+      if (!result.has_error(ErrorCode::wrong_shard)) {
+        replica->record_failure(context.runtime.get_time());
+      }
+      ++index;
     }
     if (request.wait_milliseconds.has_value()) {
       const int64_t elapsed_milliseconds = (context.runtime.get_time() - send_time) / 1ms;

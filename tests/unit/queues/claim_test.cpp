@@ -291,6 +291,18 @@ TEST_F(Claims, NoConsumerSleepsOnTheItemOfACrashedOne) {
   EXPECT_EQ(counts_.items, std::vector<Bytes>{"a"});
 }
 
+TEST_F(Claims, PausedConsumersDelayAnItemByOneTimeoutInAll) {
+  std::vector<Process*> processes;
+  while (processes.size() < 4) processes.push_back(&start_consumers(5, 60s, counts_));
+  world_.run_for(1s);
+  start_consumers(1, 60s, counts_);
+  world_.run_for(1s);
+  for (Process* process : processes) process->pause();
+  push_items("a");
+  world_.run_for(kClaimTimeout + 200ms);
+  EXPECT_EQ(counts_.items, std::vector<Bytes>{"a"});
+}
+
 TEST_F(Claims, AWaitOutlastsTheReadWindowAndEndsWithAPush) {
   transaction_.set_claim_wait(30s);
   const auto waiting = start_task(read_items(transaction_));

@@ -76,7 +76,8 @@ class ClaimService::QueueEntry {
       : service_(service),
         watch_(service.state_.watches, claim.range.begin, claim.range.end),
         queue_(service.queues_.try_emplace(claim.get_first_bound()).first),
-        position_(get_queue().watches.insert(get_queue().watches.end(), &watch_)) {}
+        position_(get_queue().watches.insert(get_queue().watches.end(), &watch_)),
+        initial_lapse_count_(get_queue().lapse_count) {}
   QueueEntry(const QueueEntry&) = delete;
   QueueEntry& operator=(const QueueEntry&) = delete;
   ~QueueEntry() {
@@ -91,6 +92,7 @@ class ClaimService::QueueEntry {
 
   WaitQueue& get_queue() const { return queue_->second; }
   WatchIndex::Watch& get_watch() { return watch_; }
+  bool has_claim_lapsed() const { return get_queue().lapse_count != initial_lapse_count_; }
   bool is_first() const { return position_ == get_queue().watches.begin(); }
 
  private:
@@ -98,6 +100,7 @@ class ClaimService::QueueEntry {
   WatchIndex::Watch watch_;
   std::map<Bytes, WaitQueue>::iterator queue_;
   std::list<WatchIndex::Watch*>::iterator position_;
+  uint64_t initial_lapse_count_;
 };
 
 void ClaimService::add_handlers(rpc::Service& service) {
@@ -134,7 +137,11 @@ Task<> ClaimService::handle_claim_rows(ClaimRowsRequest request, Writer writer) 
   result.reset();
   if (claim.has_rows()) {
     co_await race(writer.wait_until_closed(), run_timer(kClaimTimeout));
-    if (!writer.is_closed()) CIRRUS_PROBE("a claim lapses");
+    if (!writer.is_closed()) {
+      CIRRUS_PROBE("a claim lapses");
+      const auto queue = queues_.find(claim.get_first_bound());
+      if (queue != queues_.end()) ++queue->second.lapse_count;
+    }
     static_cast<void>(
         co_await state_.versions.wait_until_committed(claim.commit_version, kClaimTimeout));
   }
@@ -156,6 +163,9 @@ Task<Result<ClaimResult>> ClaimService::acquire_rows(Claim& claim, Writer& write
   std::optional<QueueEntry> entry;
   Version min_lag = kNever;
   for (Instant heartbeat_time = get_time();;) {
+    if (request.can_repeat && entry.has_value() && entry->has_claim_lapsed()) {
+      co_return ClaimResult{.should_repeat = true};
+    }
     Result<ClaimResult> result = co_await scan_rows(claim, writer);
     if (!result.is_ok() || claim.has_rows() || !request.wait_milliseconds.has_value()) {
       co_return result;

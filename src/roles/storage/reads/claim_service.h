@@ -32,6 +32,7 @@ class ClaimService {
     // The last row that any of its requests has seen.
     Bytes last_row_key;
     Instant last_row_time;
+    uint64_t lapse_count = 0;  // Of claims from the same bound.
   };
 
   class Claim;
