@@ -61,7 +61,8 @@ test-cluster: build test-packages $(VENV) build/tools/promtool build/tools/seawe
 	$(VENV)/bin/pytest tests/bindings tests/cluster --numprocesses $(CLUSTER_JOBS) --dist loadfile
 
 test-known-issues: build test-packages $(VENV)
-	$(VENV)/bin/pytest tests/known_issues --numprocesses $(shell echo $$(( ($(JOBS) + 3) / 4 ))) -rxXs
+	$(VENV)/bin/pytest tests/known_issues --numprocesses $(shell echo $$(( ($(JOBS) + 2) / 3 ))) \
+	  --dist worksteal --durations 20 -rxXs
 
 test-histories: build
 	scripts/build-histories.sh

@@ -1,6 +1,6 @@
 # Open leads
 
-[Known issues](../docs/known-issues.md) lists the open bugs, each with its test. Models that tested or fixed the code reported the items here, from reading unless a line says
+[Known issues](../README.md#known-issues) lists the open bugs, each with its test. Models that tested or fixed the code reported the items here, from reading unless a line says
 otherwise. Paths are below `src/`.
 
 ## Bugs without a test

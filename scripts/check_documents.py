@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
-PAGES_THAT_CITE_TESTS = ("docs/guarantees.md", "docs/known-issues.md")
+PAGES_THAT_CITE_TESTS = ("docs/guarantees.md", "README.md")
 
 
 def read_prose(page: Path) -> str:
@@ -51,5 +51,14 @@ def find_missing_tests() -> Iterator[str]:
                 yield f"{page}: no test matches {pattern}"
 
 
+def find_missing_scripts() -> Iterator[str]:
+    known_issues = read_prose(REPOSITORY / "README.md").partition("## Known issues")[2]
+    for test_cell in re.findall(r"\|([^|\n]*)\|$", known_issues, re.MULTILINE):
+        for name in re.findall(r"`(?!test_)([a-z_]+)`", test_cell):
+            if not (REPOSITORY / "tests/known_issues/scripts" / f"{name}.py").exists():
+                yield f"README.md: the script {name} does not exist"
+
+
 if __name__ == "__main__":
-    sys.exit("\n".join([*find_broken_links(), *find_missing_tests()]) or None)
+    errors = [*find_broken_links(), *find_missing_tests(), *find_missing_scripts()]
+    sys.exit("\n".join(errors) or None)

@@ -1,4 +1,4 @@
-"""Each script shows one issue of docs/known-issues.md, or one limit of docs/guarantees.md.
+"""Each script shows a known issue of the README, a limit of docs/guarantees.md, or a fixed bug.
 
 A script exits 1 while its bug exists, 0 once it is fixed, and 2 if its scenario could not run.
 """
@@ -16,6 +16,10 @@ from harness import BUILD_DIRECTORY, find_free_ports
 
 PORT_COUNT = 100
 TIMEOUT_SECONDS = 420
+MANUAL_TIMEOUT_SECONDS = 1500
+# Only `-m manual` runs these. A shorter test covers each of them.
+LONG_SCRIPT_NAMES = ("damaged_member_holds_logs",)
+FIXED_SCRIPT_NAMES = (Path(__file__).parent / "fixed.txt").read_text().split()
 SCRIPT_PATHS = [
     path
     for path in sorted(Path(__file__).parent.glob("scripts/*.py"))
@@ -23,10 +27,20 @@ SCRIPT_PATHS = [
 ]
 
 
-# Not strict, because some of the bugs show only at certain speeds of the machine.
-@pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
-def test_known_issue(script_path, tmp_path):
+def make_parameter(path):
+    if path.stem in FIXED_SCRIPT_NAMES:
+        return pytest.param(path, id=path.stem, marks=pytest.mark.manual)
+    # Not strict, because some of the bugs show only at certain speeds of the machine.
+    marks = [pytest.mark.xfail(reason="see the README", raises=AssertionError, strict=False)]
+    if path.stem in LONG_SCRIPT_NAMES:
+        marks.append(pytest.mark.manual)
+    return pytest.param(path, id=path.stem, marks=marks)
+
+
+@pytest.mark.parametrize("script_path", list(map(make_parameter, SCRIPT_PATHS)))
+def test_known_issue(script_path, tmp_path, request):
+    is_manual = request.node.get_closest_marker("manual") is not None
+    timeout_seconds = MANUAL_TIMEOUT_SECONDS if is_manual else TIMEOUT_SECONDS
     output_path = tmp_path / "output"
     with tempfile.TemporaryDirectory() as temporary_directory, output_path.open("w") as output:
         environment = os.environ | {
@@ -38,9 +52,9 @@ def test_known_issue(script_path, tmp_path):
         command = [sys.executable, script_path]
         script = subprocess.Popen(command, env=environment, stdout=output, start_new_session=True)
         try:
-            exit_code = script.wait(TIMEOUT_SECONDS)
+            exit_code = script.wait(timeout_seconds)
         except subprocess.TimeoutExpired:
-            pytest.skip(f"the scenario did not end within {TIMEOUT_SECONDS} s")
+            pytest.skip(f"the scenario did not end within {timeout_seconds} s")
         finally:
             # On SIGTERM the script unmounts its file systems.
             script.terminate()
@@ -49,7 +63,7 @@ def test_known_issue(script_path, tmp_path):
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(script.pid, signal.SIGKILL)
     if exit_code == 2:
-        pytest.skip("the scenario could not run; those that mount a file system need root")
+        pytest.skip("the scenario could not run; mounts and namespaces need root")
     # Python also exits 1 after an exception, such as a failed import.
     verdict = output_path.read_text().strip().rpartition("\n")[2]
     if not verdict.startswith(("PASS: ", "FAIL: ")):
