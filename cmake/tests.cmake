@@ -27,6 +27,8 @@ foreach(directory IN LISTS test_directories)
 endforeach()
 set_property(SOURCE tests/unit/protocol/golden_bytes_test.cpp PROPERTY COMPILE_DEFINITIONS
              CIRRUS_FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/fixtures")
+set_property(SOURCE tests/unit/security/message_guard_test.cpp PROPERTY COMPILE_DEFINITIONS
+             CIRRUS_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}/src")
 
 add_custom_target(benchmarks)
 file(GLOB benchmark_sources CONFIGURE_DEPENDS benchmarks/*.cpp)

@@ -16,6 +16,23 @@ items:
         - {name: cirruskv, port: 4500}
         - {name: metrics, port: 14500}
 
+  # The metrics have no authentication, and name tenants. Kubernetes always admits the probes of a
+  # pod's own node.
+  - apiVersion: networking.k8s.io/v1
+    kind: NetworkPolicy
+    metadata:
+      name: cirruskv
+    spec:
+      podSelector:
+        matchLabels: {app: cirruskv}
+      policyTypes: [Ingress]
+      ingress:
+        - ports: [{port: 4500}]
+        - ports: [{port: 14500}]
+          from:
+            - namespaceSelector:
+                matchLabels: {kubernetes.io/metadata.name: monitoring}
+
   - apiVersion: policy/v1
     kind: PodDisruptionBudget
     metadata:

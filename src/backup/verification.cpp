@@ -1,6 +1,7 @@
 #include "backup/verification.h"
 
 #include "backup/manifest_scanner.h"
+#include "backup/revocation_objects.h"
 
 namespace cirrus::backup {
 namespace {
@@ -113,6 +114,13 @@ Task<Status> verify_backup(const Repository& repository, VerificationReport& rep
   const Result<std::optional<Manifest>> newest = co_await repository.read_newest_manifest();
   CIRRUS_CO_RETURN_IF_ERROR(newest);
   const std::vector<Window> windows = newest->value_or(Manifest{}).state.windows;
+  const Result<std::vector<uint64_t>> revoked_ids = co_await read_revocations(repository);
+  if (revoked_ids.has_error(ErrorCode::data_corrupt)) {
+    ++report.problem_count;
+    report_problem(revoked_ids.get_error());
+  } else {
+    CIRRUS_CO_RETURN_IF_ERROR(revoked_ids);
+  }
   Verification verification(repository, report, std::move(report_problem));
   for (const Window& window : windows) {
     report.windows.push_back(window.get_bounds());

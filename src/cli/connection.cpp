@@ -98,6 +98,10 @@ Task<ClusterStatus> fetch_status(ClusterSession& session, StatusOptions options)
 Status run_with_cluster(const ConnectionOptions& options, const SessionFunction& function) {
   const Result<ConnectionSettings> settings = load_connection_settings(options);
   CIRRUS_RETURN_IF_ERROR(settings);
+  if (const auto& tls = settings->transport.tls) {
+    const Status status = tls->get_revocation_file().take_read_failure();
+    if (!status.is_ok()) fmt::print(stderr, "warning: {}\n", status.get_error().message);
+  }
   RealRuntime runtime;
   runtime.set_object_store_factory(open_threaded_object_store);
   runtime.set_minimum_severity(Severity::error);

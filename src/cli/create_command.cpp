@@ -1,12 +1,16 @@
 #include "cli/cluster_creation.h"
 #include "cli/command.h"
+#include "cli/known_revocations.h"
+#include "cluster/disaster_recovery/restored_revocations.h"
 #include "cluster/status/cluster_status.h"
 #include "protocol/coordinator_messages.h"
+#include "protocol/revocation_messages.h"
 
 namespace cirrus::cli {
 namespace {
 
 constexpr Duration kRetryDelay = 20ms;
+constexpr size_t kMaxInitialRevocationCount = 10'000;
 constexpr uint32_t kMaxReplicaCount = 5;
 
 struct CreateOptions {
@@ -66,11 +70,26 @@ Task<Status> create_cluster_when_ready(ClusterSession& session, ClusterConfigura
                                        Duration timeout) {
   const Instant deadline = session.runtime.get_time() + timeout;
   const std::vector<Address>& coordinators = session.settings.cluster_file.coordinators;
+  // The first view has the revocations, up to the number that a view may have.
+  const Result<std::vector<uint64_t>> revoked_ids = list_known_revocations(session);
+  CIRRUS_CO_RETURN_IF_ERROR(revoked_ids);
+  if (const auto& tls = session.settings.transport.tls) {
+    CIRRUS_CO_RETURN_IF_ERROR(
+        check_not_revoked(tls->get_credential(), *revoked_ids, "this command"));
+  }
+  configuration.revoked_credentials = *revoked_ids;
+  const bool has_further_ids = revoked_ids->size() > kMaxInitialRevocationCount;
+  if (has_further_ids) configuration.revoked_credentials.resize(kMaxInitialRevocationCount);
   const CreateClusterRequest request{coordinators, std::move(configuration)};
   while (true) {
     const Result<rpc::Empty> reply =
         co_await session.transport.call({coordinators.front(), kCoordinatorService}, request);
     const Status status = reply.to_status();
+    if (status.is_ok() && has_further_ids) {
+      // The nodes accept them once they have learned who the coordinators are.
+      co_await sleep_for(kRevocationExchangeInterval);
+      co_return co_await apply_known_revocations(session, coordinators);
+    }
     if (status.is_ok() || status.get_error().get_class() == ErrorClass::permanent) co_return status;
     if (session.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::unavailable,

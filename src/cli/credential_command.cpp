@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <thread>
 
 #include "cli/command.h"
@@ -5,6 +7,7 @@
 #include "cli/lifetime_option.h"
 #include "cli/name_option.h"
 #include "cli/revocation_checks.h"
+#include "cli/secret_files.h"
 #include "client/database.h"
 #include "node/lease_enforcer.h"
 #include "runtime/combinators.h"
@@ -130,6 +133,9 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
   const Result<ListNodesReply> listing = co_await call_controller(session, ListNodesRequest{});
   CIRRUS_CO_RETURN_IF_ERROR(listing);
   const std::shared_ptr<rpc::TlsContext>& tls = session.settings.transport.tls;
+  const std::set<rpc::CredentialId> issued_ids =
+      read_issued_ids({options.connection.credential_path, options.connection.cluster_file_path});
+  std::set<rpc::CredentialId> unlisted_ids;
   ConfigureRequest request;
   for (const std::string& argument : options.targets) {
     const Result<RevocationTarget> target = resolve_target(argument);
@@ -143,6 +149,9 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
                            target->id);
     }
     request.credentials_to_revoke.push_back(target->id);
+    if (rpc::parse_credential_id(argument).has_value() && !issued_ids.contains(target->id)) {
+      unlisted_ids.insert(target->id);
+    }
   }
   const Result<ClusterConfiguration> configuration =
       co_await change_configuration(session, request);
@@ -154,9 +163,16 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
   const Status enforced = co_await wait_until_enforced(session, configuration->version);
   CIRRUS_CO_RETURN_IF_ERROR(enforced);
   for (const rpc::CredentialId id : request.credentials_to_revoke) {
-    fmt::print("Revoked credential {:016x}.\n", id);
+    if (!unlisted_ids.contains(id)) fmt::print("Revoked credential {:016x}.\n", id);
   }
-  co_return Status();
+  if (unlisted_ids.empty()) co_return Status();
+  // Another authority may have issued them, so the cluster refuses them nevertheless.
+  co_return make_error(ErrorCode::invalid_argument,
+                       "no {} beside the credential or the cluster file lists {:016x}. The cluster "
+                       "now refuses such ids, but if one is mistyped, the intended credential is "
+                       "still valid; repeat the command with that list in place, or with the "
+                       "certificate's file",
+                       kLedgerFileName, fmt::join(unlisted_ids, ", "));
 }
 
 Status confirm_credential(FileSystem& file_system, rpc::CredentialId id) {

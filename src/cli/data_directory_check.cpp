@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <optional>
 #include <tuple>
 
 #include "node/node_identity.h"
+#include "roles/coordinator/coordinator.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::cli {
@@ -21,7 +23,33 @@ std::optional<MountId> find_mount_id(const std::string& path) {
   return MountId{attributes.stx_mnt_id, attributes.stx_dev_major, attributes.stx_dev_minor};
 }
 
+// An operator may keep other files in the directory, such as a cluster file that clients read.
+bool is_node_entry(std::string_view name) {
+  const std::string_view stem = name.substr(0, name.find('.'));
+  return stem == "identity" || stem == kCoordinatorFileName || stem == "tenants" ||
+         stem.starts_with("quarantine-") || std::ranges::count(node::kRoleDirectoryNames, stem) > 0;
+}
+
 }  // namespace
+
+void restrict_file_modes(Runtime& runtime) {
+  using std::filesystem::perms;
+  FileSystem& file_system = runtime.get_disk().get_file_system();
+  const Result<std::vector<std::string>> names = file_system.list_directory("");
+  if (!names.is_ok()) return;
+  for (const std::string& name : *names) {
+    if (!is_node_entry(name)) continue;
+    const std::string path = file_system.get_access_path() + "/" + name;
+    std::error_code error;
+    const perms mode = std::filesystem::status(path, error).permissions();
+    const perms shared_bits = mode & (perms::group_all | perms::others_all);
+    if (error || shared_bits == perms::none) continue;
+    std::filesystem::permissions(path, mode & ~shared_bits, error);
+    if (!error) continue;
+    runtime.log(Severity::warning, "file_mode_unchanged", "other users can read {}/{}: {}",
+                file_system.get_root_path(), name, error.message());
+  }
+}
 
 // Quarantines, the free space and the ballast all assume one file system, and a late mount would
 // split a role's files between two.

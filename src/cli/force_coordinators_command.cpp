@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "cli/connection.h"
+#include "cli/known_revocations.h"
 #include "protocol/coordinator_messages.h"
 
 namespace cirrus::cli {
@@ -24,6 +25,8 @@ Task<Status> replace_coordinators(ClusterSession& session, const ForceOptions& o
                          "acknowledged commits; make sure that the lost coordinators never return, "
                          "then pass --accept-data-loss");
   }
+  const Status revocation = co_await apply_known_revocations(session, cluster_file.coordinators);
+  CIRRUS_CO_RETURN_IF_ERROR(revocation);
   const ForceCoordinatorsRequest request{session.settings.cluster_file.coordinators,
                                          cluster_file.coordinators};
   const Result<ClusterIncarnation> reply = co_await session.transport.call(

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/connection.h"
+#include "cli/known_revocations.h"
 #include "client/database.h"
 #include "cluster/disaster_recovery/recover_procedure.h"
 #include "cluster/disaster_recovery/salvage_tenants.h"
@@ -76,15 +77,21 @@ Task<Status> recover_cluster(ClusterSession& session, const RecoverArguments& ar
   const Result<RecoverOptions> options = parse_options(arguments);
   CIRRUS_CO_RETURN_IF_ERROR(options);
   const ClusterFile& cluster_file = session.settings.cluster_file;
+  // The cluster must refuse them before it serves. Nodes that cannot take them yet get them below.
+  CIRRUS_CO_RETURN_IF_ERROR(list_known_revocations(session));
+  Status revocation = co_await apply_known_revocations(session, cluster_file.coordinators);
+  if (revocation.has_error(ErrorCode::invalid_argument)) co_return revocation;
   const RecoverOutcome outcome =
       co_await run_recover_procedure(session.transport, cluster_file, *options, print_output);
   if (outcome.new_cluster_file.has_value()) {
     CIRRUS_CO_RETURN_IF_ERROR(write_forced_cluster_file(arguments.connection.cluster_file_path,
                                                         *outcome.new_cluster_file));
   }
-  if (outcome.is_applied)
-    co_await print_recovered_tenants(session, outcome.new_cluster_file.value_or(cluster_file));
-  co_return outcome.status;
+  const ClusterFile current_file = outcome.new_cluster_file.value_or(cluster_file);
+  if (!revocation.is_ok() && (outcome.is_applied || outcome.status.is_ok()))
+    revocation = co_await apply_known_revocations(session, current_file.coordinators);
+  if (outcome.is_applied) co_await print_recovered_tenants(session, current_file);
+  co_return outcome.status.is_ok() ? revocation : outcome.status;
 }
 
 }  // namespace

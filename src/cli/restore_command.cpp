@@ -1,6 +1,8 @@
+#include "backup/revocation_objects.h"
 #include "backup/time_format.h"
 #include "cli/command.h"
 #include "cli/database_session.h"
+#include "cli/known_revocations.h"
 #include "cli/name_option.h"
 #include "cli/progress_output.h"
 #include "cli/store_options.h"
@@ -37,8 +39,21 @@ Task<Status> wait_for_recent_point(Database& database, const RestoreRequest& req
   co_return (co_await client.wait_until_current(kCatchUpTimeout)).to_status();
 }
 
-Task<Status> run_restore(Database& database, RestoreRequest request) {
+// No row may return before the cluster refuses the credentials that the backup's cluster refused.
+Task<Status> apply_revocations(ClusterSession& session, const backup::StoreAccess& store) {
+  if (session.settings.transport.tls == nullptr) co_return Status();
+  const auto repository = co_await backup::Repository::open_existing(session.runtime, store);
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  Result<std::vector<uint64_t>> ids = co_await backup::read_revocations(*repository);
+  CIRRUS_CO_RETURN_IF_ERROR(ids);
+  co_return co_await apply_known_revocations(
+      session, session.discovery.get_cluster_file().coordinators, *std::move(ids));
+}
+
+Task<Status> run_restore(ClusterSession& session, Database& database, RestoreRequest request) {
   Status status = co_await run_with_command_timeout(wait_for_recent_point(database, request));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  status = co_await apply_revocations(session, request.store);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   RestoreProgress progress;
   status = co_await run_with_progress(restore_tenants(database, request, progress), [&progress] {
@@ -65,8 +80,8 @@ Status run_restore_command(const RestoreCommandOptions& options) {
     request.point.time = *time;
   }
   return run_with_cluster(options.connection, [&](ClusterSession& session) {
-    return run_with_database(session,
-                             [&](Database& database) { return run_restore(database, request); });
+    return run_with_database(
+        session, [&](Database& database) { return run_restore(session, database, request); });
   });
 }
 

@@ -14,7 +14,6 @@ namespace {
 
 using std::filesystem::path;
 
-constexpr const char* kLedgerFileName = "issued-credentials.txt";
 constexpr auto kAuthorityLifetime = std::chrono::days(20 * 365);
 
 Error make_write_error(const path& file_path) {
@@ -84,6 +83,21 @@ Result<rpc::Credential> issue_credential_file(const path& authority_path,
   }
   CIRRUS_RETURN_IF_ERROR(write_secret_file(output_path, issued->pem));
   return issued->credential;
+}
+
+std::set<rpc::CredentialId> read_issued_ids(const std::vector<path>& neighbor_paths) {
+  constexpr std::string_view kPrefix = "id ";
+  std::set<rpc::CredentialId> ids;
+  for (const path& neighbor_path : neighbor_paths) {
+    std::ifstream ledger(neighbor_path.parent_path() / kLedgerFileName);
+    for (std::string line; std::getline(ledger, line);) {
+      if (!line.starts_with(kPrefix)) continue;
+      const auto id =
+          rpc::parse_credential_id(line.substr(kPrefix.size(), line.find(',') - kPrefix.size()));
+      if (id.has_value()) ids.insert(*id);
+    }
+  }
+  return ids;
 }
 
 std::string make_cluster_id(std::string_view prefix) {

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <set>
 
 #include "rpc/tls/credential.h"
 
@@ -11,6 +12,7 @@ namespace cirrus::cli {
 
 inline constexpr const char* kClusterFileName = "cirruskv.cluster";
 inline constexpr const char* kAuthorityFileName = "authority.pem";
+inline constexpr const char* kLedgerFileName = "issued-credentials.txt";
 inline constexpr const char* kNodeCredentialFileName = "node.pem";
 inline constexpr const char* kAdministratorCredentialFileName = "administrator.pem";
 
@@ -26,6 +28,10 @@ Status create_cluster_secrets(const std::filesystem::path& directory, const std:
 Result<rpc::Credential> issue_credential_file(const std::filesystem::path& authority_path,
                                               const rpc::Credential& credential,
                                               const std::filesystem::path& output_path);
+
+// Returns the ids that the lists of issued credentials beside the files `neighbor_paths` have.
+std::set<rpc::CredentialId> read_issued_ids(
+    const std::vector<std::filesystem::path>& neighbor_paths);
 
 // Returns `prefix`, a dash and random digits.
 std::string make_cluster_id(std::string_view prefix);

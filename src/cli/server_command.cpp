@@ -190,6 +190,7 @@ Status run_server(const ServerOptions& options) {
   runtime.set_minimum_severity(options.log_level);
   CIRRUS_RETURN_IF_ERROR(runtime.open_data_directory(options.data_directory));
   CIRRUS_RETURN_IF_ERROR(check_data_directory(runtime.get_disk().get_file_system()));
+  restrict_file_modes(runtime);
   TaskGroup tasks(runtime.get_scheduler());
   tasks.spawn(heap.follow_resident_size(runtime));
   tasks.spawn(exit_on_signal(runtime, node->shutdown));

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "backup/encryption_key.h"
+#include "base/secret_text.h"
 #include "object_stores/s3_bucket.h"
 
 namespace cirrus::cli {
@@ -36,8 +37,12 @@ Result<Bytes> read_key_file(const std::string& path) {
   Bytes content(backup::kMaxKeyFileBytes + 1, '\0');
   file.read(content.data(), std::ssize(content));
   if (!file.is_open() || file.bad()) {
-    return make_error(ErrorCode::invalid_argument, "cannot read --key-file {}: {}", path,
-                      std::generic_category().message(errno));
+    const std::string cause = std::generic_category().message(errno);
+    // A key may be any text of 24 bytes.
+    const bool may_be_key = may_contain_key(path) ||
+                            (backup::parse_user_key(path).is_ok() && path.find('/') == path.npos);
+    return make_error(ErrorCode::invalid_argument, "cannot read --key-file {}: {}",
+                      may_be_key ? kOmittedSecret : path, cause);
   }
   content.resize(file.gcount());
   Result<Bytes> key = backup::parse_user_key(content);

@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "base/secret_text.h"
+
 namespace cirrus::cli {
 namespace {
 
@@ -12,7 +14,8 @@ std::optional<std::string> describe_unknown_argument(const CLI::App& command,
   for (const std::string& argument : command.remaining()) {
     if (argument == "--") continue;
     // c_str() omits the suffix that parse_literal_arguments() may have appended.
-    return fmt::format("`{}` does not accept the argument '{}'", command_path, argument.c_str());
+    return fmt::format("`{}` does not accept the argument '{}'", command_path,
+                       may_contain_key(argument) ? kOmittedSecret : argument.c_str());
   }
   const std::vector<CLI::App*> selected = command.get_subcommands();
   if (selected.empty()) return std::nullopt;
@@ -25,7 +28,8 @@ std::optional<std::string> describe_unknown_argument(const CLI::App& command,
 std::string format_usage_error(const CLI::App* application, const CLI::Error& error) {
   const auto code = static_cast<CLI::ExitCodes>(error.get_exit_code());
   if (code != CLI::ExitCodes::RequiredError && code != CLI::ExitCodes::ExtrasError) {
-    return CLI::FailureMessage::simple(application, error);
+    if (!may_contain_key(error.what())) return CLI::FailureMessage::simple(application, error);
+    return fmt::format("An argument is invalid: {}\n", kOmittedSecret);
   }
   const std::optional<std::string> description =
       describe_unknown_argument(*application, application->get_name());

@@ -7,9 +7,6 @@
 
 namespace cirrus {
 
-// The one reserved key that applications may read, and change with a versionstamped value.
-inline constexpr BytesView kMetadataVersionKey = "\xff/metadataVersion";
-
 enum class Isolation : uint8_t {
   serializable,
   snapshot,  // The read adds no conflict range.

@@ -14,8 +14,9 @@ inline constexpr std::string_view kConfirmationFilePrefix = "confirm-credential-
 // Renews the RevocationLease of a node with TLS, and refuses the requests that it does not admit.
 class LeaseEnforcer {
  public:
-  // The node has contact with a generation while `is_view_current()` is true or
-  // `get_committed_version()` grows. The second covers a generation without a controller.
+  // The node has contact with a generation while `is_view_current()` is true, or while
+  // `get_committed_version()` or the position of its metadata grows. Those two cover a generation
+  // without a controller.
   LeaseEnforcer(RoleContext context, RevocationList& revocations,
                 std::function<bool()> is_view_current,
                 std::function<Version()> get_committed_version);
@@ -25,13 +26,17 @@ class LeaseEnforcer {
 
  private:
   Status check_request(const rpc::RequestOrigin& origin);
-  Task<> renew_lease(std::function<bool()> is_view_current,
-                     std::function<Version()> get_committed_version);
+  void poll_generation_contact();
+  Task<> renew_lease();
   Task<> apply_confirmations();
 
   RoleContext context_;
   const RevocationList& revocations_;
   RevocationLease& lease_;
+  std::function<bool()> is_view_current_;
+  std::function<Version()> get_committed_version_;
+  Version newest_committed_version_ = 0;
+  Version newest_metadata_position_ = 0;
   TaskGroup tasks_;
 };
 

@@ -20,6 +20,7 @@
 #include "node/session_options.h"
 #include "node/speed_monitor.h"
 #include "node/tenant_store.h"
+#include "protocol/backup_protection.h"
 #include "protocol/salvage_messages.h"
 #include "roles/backup/backup.h"
 #include "roles/coordinator/coordinator.h"
@@ -63,8 +64,7 @@ class Node {
                  options.transport.tls == nullptr ? options.cluster_file.coordinators
                                                   : std::vector<Address>(),
                  options.roles.coordinator->election_lease),
-        revocations_(context_, elector_, options.transport.tls != nullptr,
-                     identity.revoked_credentials),
+        revocations_(context_, elector_, options.transport.tls != nullptr, identity),
         links_(context_, elector_, options.capabilities,
                [this] { return session_.has_value() && !is_view_current(); }),
         address_check_(context_, elector_),
@@ -76,6 +76,11 @@ class Node {
 
   // Returns a fence, or the error for which the node cannot run.
   Task<Result<NodeFence>> run(NodeIdentity identity, bool is_new_node) {
+    if (options_.transport.tls != nullptr) {
+      lease_.emplace(
+          context_, revocations_, [this] { return is_view_current(); },
+          [this] { return storage_ == nullptr ? 0 : storage_->get_progress().committed_version; });
+    }
     address_check_.add_handlers(service_);
     if (identity.previous_address.has_value()) {
       const Status status =
@@ -85,9 +90,6 @@ class Node {
     // No service that executes commands opens before the node has asked for the revocations.
     // The elector waits too, because a revoked server could name itself as the only coordinator.
     if (options_.transport.tls != nullptr) {
-      lease_.emplace(
-          context_, revocations_, [this] { return is_view_current(); },
-          [this] { return storage_ == nullptr ? 0 : storage_->get_progress().committed_version; });
       const std::vector<Address>& coordinators = options_.cluster_file.coordinators;
       co_await revocations_.start_exchanges(coordinators);
       for (const Address& address : coordinators) elector_.add_contact(address);
@@ -273,7 +275,10 @@ class Node {
     for (const Role* role : get_roles()) {
       reply.metrics.push_back({role->get_health().kind, role->get_metrics()});
     }
-    if (views_.get() != nullptr) reply.view = *views_.get();
+    if (views_.get() != nullptr) {
+      reply.view = *views_.get();
+      redact_secrets(reply.view->state.configuration);
+    }
     return reply;
   }
 

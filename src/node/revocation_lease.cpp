@@ -2,26 +2,34 @@
 
 #include <algorithm>
 
+#include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
+#include "protocol/fence_messages.h"
+#include "protocol/revocation_messages.h"
+#include "protocol/view_messages.h"
 
 namespace cirrus::node {
+namespace {
+
+// What `status` sends, and what a process needs to find its cluster and the revocations. None of
+// them changes stored state, or returns a key, a value or a secret.
+constexpr std::array kUnguardedMessageTypes{
+    rpc::kMessageType<DescribeNodeRequest>,    rpc::kMessageType<ControllerStatusRequest>,
+    rpc::kMessageType<ListWatchersRequest>,    rpc::kMessageType<ListExcludedNodesRequest>,
+    rpc::kMessageType<GetElectionRequest>,     rpc::kMessageType<WatchElectionRequest>,
+    rpc::kMessageType<ListRevocationsRequest>, rpc::kMessageType<WatchClientViewRequest>};
+
+}  // namespace
 
 bool RevocationLease::admits_request(const rpc::RequestOrigin& origin, Instant now) const {
-  if (origin.is_open_to_other_instances) return true;
-  const bool is_node_request = origin.required_access == rpc::Access::node;
-  if (origin.service != storage_service_ && origin.service != kCoordinatorService &&
-      !is_node_request) {
-    return true;
-  }
-  if (origin.is_client) {
-    if (origin.service == storage_service_) return now < generation_expiry_time_;
-    if (now < majority_expiry_time_) return true;
-  } else if (origin.admission_time < std::max(generation_expiry_time_, majority_expiry_time_) ||
-             origin.credential_id == own_credential_id_) {
-    // Open connections keep a generation running that has outlived its coordinators.
-    return true;
-  }
-  return is_confirmed(origin.credential_id, now);
+  const bool has_generation_contact = now < generation_expiry_time_;
+  if (origin.is_client && origin.service == storage_service_) return has_generation_contact;
+  const bool needs_majority = origin.is_client && (origin.service == kCoordinatorService ||
+                                                   origin.required_access == rpc::Access::node);
+  return now < majority_expiry_time_ || (has_generation_contact && !needs_majority) ||
+         (!origin.is_client && origin.credential_id == own_credential_id_) ||
+         std::ranges::count(kUnguardedMessageTypes, origin.message_type) > 0 ||
+         is_confirmed(origin.credential_id, now);
 }
 
 bool RevocationLease::is_confirmed(rpc::CredentialId id, Instant now) const {

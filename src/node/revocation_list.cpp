@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "cluster/audit/audit_log.h"
 #include "cluster/call_set.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::node {
 namespace {
 
-constexpr Duration kExchangeInterval = 1s;
 constexpr Duration kExchangeTimeout = 1s;
 // Above the transport's silence timeout, so that a requested exchange skips no reachable peer.
 constexpr Duration kRequestedExchangeTimeout = 10s;
@@ -16,13 +16,14 @@ constexpr Duration kRequestedExchangeTimeout = 10s;
 }  // namespace
 
 RevocationList::RevocationList(RoleContext context, const Elector& elector, bool has_tls,
-                               const std::vector<uint64_t>& stored_ids)
+                               const NodeIdentity& identity)
     : context_(context),
       elector_(elector),
       lease_(context.node.get_storage_endpoint().service),
       service_(context.transport, kRevocationService),
       tasks_(context.runtime.get_scheduler()) {
-  counter_.confirm_ids(stored_ids);
+  if (identity.published_value) stored_membership_ = identity.published_value->membership;
+  counter_.confirm_ids(identity.revoked_credentials);
   apply_counter();
   if (has_tls) service_.add_handler(this, &RevocationList::handle_list);
   tasks_.spawn(follow_views());
@@ -32,6 +33,7 @@ Task<> RevocationList::start_exchanges(std::vector<Address> coordinators) {
   std::set<Address> contacts(coordinators.begin(), coordinators.end());
   co_await fetch_lists(std::move(contacts), {}, kExchangeTimeout);
   service_.add_handler(this, &RevocationList::handle_exchange);
+  service_.add_handler(this, &RevocationList::handle_add);
   tasks_.spawn(run_exchanges());
 }
 
@@ -86,7 +88,7 @@ Task<> RevocationList::follow_views() {
 
 Task<> RevocationList::run_exchanges() {
   while (true) {
-    co_await sleep_until_tick(context_.runtime, kExchangeInterval);
+    co_await sleep_until_tick(context_.runtime, kRevocationExchangeInterval);
     // One further peer serves a node that reaches no coordinator.
     std::set<Address> peers;
     std::vector<Address> connected_peers = context_.transport.list_connected_peers();
@@ -116,17 +118,19 @@ Task<std::vector<Address>> RevocationList::fetch_lists(std::set<Address> coordin
   }
   const size_t own_count = coordinators.count(context_.node.address);
   size_t coordinator_count = own_count;
+  std::map<Address, NodeId> answers{{context_.node.address, context_.node.id}};
   std::vector<Address> outdated_peers;
   while (const auto completion = co_await calls.read_next()) {
     const auto& [peer, reply] = *completion;
     const std::optional<rpc::Credential> credential = transport.find_server_credential(peer);
     if (!reply.is_ok() || !credential.has_value()) continue;
     coordinator_count += coordinators.count(peer);
+    answers[peer] = reply->node;
     if (!reply->ids.has_value()) continue;
     record_list(peer, *credential, *reply->ids);
     if (!std::ranges::includes(*reply->ids, get_ids())) outdated_peers.push_back(peer);
   }
-  if (2 * coordinator_count > coordinators.size()) lease_.record_majority_contact(start_time);
+  renew_lease(answers, coordinators, start_time);
   // The empty list of a node that has not joined the cluster refutes nothing.
   if (context_.transport.get_instance_id() == 0) coordinator_count -= own_count;
   // Applied any earlier, a forged list could close the connection that delivers the true one.
@@ -135,6 +139,27 @@ Task<std::vector<Address>> RevocationList::fetch_lists(std::set<Address> coordin
     apply_counter();
   }
   co_return outdated_peers;
+}
+
+// An empty node at a coordinator's address has a new id, and has missed all revocations.
+void RevocationList::renew_lease(const std::map<Address, NodeId>& answers,
+                                 const std::set<Address>& coordinators, Instant contact_time) {
+  const std::optional<Membership>& current = elector_.get_counter().get_membership();
+  const std::optional<Membership>& membership = current.has_value() ? current : stored_membership_;
+  if (!membership.has_value()) {
+    const size_t answer_count = std::ranges::count_if(
+        coordinators, [&](const Address& address) { return answers.contains(address); });
+    if (2 * answer_count <= coordinators.size()) return;
+    return lease_.record_majority_contact(contact_time, /*has_cluster=*/false);
+  }
+  const auto has_answered = [&](const NodeInfo& member) {
+    return std::ranges::any_of(answers, [&](const auto& answer) {
+      return answer.second == 0 ? answer.first == member.address : answer.second == member.id;
+    });
+  };
+  const size_t member_count = std::ranges::count_if(membership->coordinators, has_answered);
+  if (2 * member_count <= membership->coordinators.size()) return;
+  lease_.record_majority_contact(contact_time, /*has_cluster=*/true);
 }
 
 void RevocationList::record_list(const Address& peer, const rpc::Credential& credential,
@@ -150,8 +175,9 @@ void RevocationList::record_list(const Address& peer, const rpc::Credential& cre
 }
 
 Result<ListRevocationsReply> RevocationList::handle_list(const ListRevocationsRequest& request) {
-  return request.known_checksum == checksum_ ? ListRevocationsReply{}
-                                             : ListRevocationsReply{get_ids()};
+  ListRevocationsReply reply{.node = context_.node.id};
+  if (request.known_checksum != checksum_) reply.ids = get_ids();
+  return reply;
 }
 
 Task<Result<rpc::Empty>> RevocationList::handle_exchange(ExchangeRevocationsRequest request) {
@@ -165,6 +191,33 @@ Task<Result<rpc::Empty>> RevocationList::handle_exchange(ExchangeRevocationsRequ
     co_return make_unconfirmed_error(*id);
   }
   co_return rpc::Empty{};
+}
+
+Task<> RevocationList::handle_add(AddRevocationsRequest request,
+                                  rpc::Responder<rpc::Empty> responder) {
+  // The exchange closes the connection of a revoked caller.
+  const Result<rpc::Empty> exchange =
+      co_await handle_exchange({.operator_credential_id = responder.get_credential_id()});
+  if (!exchange.is_ok()) co_return responder.fail(exchange.get_error());
+  co_await wait_for_phase(TurnPhase::next_turn);
+  if (responder.is_disconnected()) co_return;
+  const rpc::Credential credential = context_.transport.get_options().tls->get_credential();
+  ChangeDescriptions changes;
+  for (const uint64_t id : request.ids) {
+    if (id == credential.id || id == credential.serial_id) {
+      co_return responder.fail(make_error(ErrorCode::invalid_argument,
+                                          "node {} uses the revoked credential {:016x}; replace it",
+                                          context_.node.address.to_string(), id));
+    }
+    if (!counter_.are_ids_confirmed({id}))
+      changes.push_back(fmt::format("revoke credential {:016x}", id));
+  }
+  const AuditedRequest audit(context_.runtime, responder, std::move(changes));
+  co_await audit.log_urgent_request();
+  counter_.confirm_ids(request.ids);
+  apply_counter();
+  co_await audit.log_outcome({});
+  responder.reply({});
 }
 
 }  // namespace cirrus::node

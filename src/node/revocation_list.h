@@ -5,6 +5,7 @@
 #include "cluster/revocation_counter.h"
 #include "cluster/role.h"
 #include "node/elector.h"
+#include "node/node_identity.h"
 #include "node/revocation_lease.h"
 #include "protocol/revocation_messages.h"
 #include "rpc/service.h"
@@ -18,7 +19,7 @@ namespace cirrus::node {
 class RevocationList {
  public:
   RevocationList(RoleContext context, const Elector& elector, bool has_tls,
-                 const std::vector<uint64_t>& stored_ids);
+                 const NodeIdentity& identity);
 
   // The confirmed ids, in ascending order.
   const std::vector<uint64_t>& get_ids() const { return counter_.get_confirmed_ids(); }
@@ -42,13 +43,18 @@ class RevocationList {
   // Asks `coordinators` and `peers`, and returns those whose lists lack a confirmed id.
   Task<std::vector<Address>> fetch_lists(std::set<Address> coordinators, std::set<Address> peers,
                                          Duration timeout);
+  // `answers` has the id of the node at each address, or 0 if it has not stated one.
+  void renew_lease(const std::map<Address, NodeId>& answers, const std::set<Address>& coordinators,
+                   Instant contact_time);
   void record_list(const Address& peer, const rpc::Credential& credential,
                    const std::vector<uint64_t>& ids);
   Result<ListRevocationsReply> handle_list(const ListRevocationsRequest& request);
   Task<Result<rpc::Empty>> handle_exchange(ExchangeRevocationsRequest request);
+  Task<> handle_add(AddRevocationsRequest request, rpc::Responder<rpc::Empty> responder);
 
   RoleContext context_;
   const Elector& elector_;
+  std::optional<Membership> stored_membership_;
   RevocationCounter counter_;
   RevocationLease lease_;
   bool has_reported_dispute_ = false;

@@ -18,8 +18,11 @@ inline constexpr size_t kMaxTransactionBytes = 10'000'000;
 inline constexpr size_t kMaxTenantNameBytes = 1'000;
 inline constexpr size_t kTenantPrefixBytes = sizeof(TenantId);
 
-// Applications use the relative keys below this one. The client library reserves the others.
+// Applications use the relative keys below this one. The others are reserved.
 inline constexpr BytesView kUserKeyEnd = "\xff";
+
+// The one reserved key that applications may read, and change with a versionstamped value.
+inline constexpr BytesView kMetadataVersionKey = "\xff/metadataVersion";
 
 // Only servers write the relative keys from this one on, and the resolvers do not see those writes.
 inline constexpr BytesView kServerKeyBegin = "\xff\xfe";

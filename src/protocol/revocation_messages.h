@@ -6,9 +6,13 @@
 #include <vector>
 
 #include "base/checksum.h"
+#include "protocol/identifiers.h"
 #include "rpc/message.h"
 
 namespace cirrus {
+
+// Each node fetches the lists of the coordinators at this interval.
+inline constexpr Duration kRevocationExchangeInterval = 1s;
 
 // Requires: `ids` is in ascending order.
 inline uint64_t compute_revocation_checksum(const std::vector<uint64_t>& ids) {
@@ -19,7 +23,8 @@ inline uint64_t compute_revocation_checksum(const std::vector<uint64_t>& ids) {
 struct ListRevocationsReply {
   // In ascending order; absent if the list has the request's checksum.
   std::optional<std::vector<uint64_t>> ids;
-  CIRRUS_FIELDS((1, ids));
+  NodeId node = 0;  // The sender; 0 from version 0.4.0 and earlier.
+  CIRRUS_FIELDS((1, ids), (2, node));
 };
 
 struct ListRevocationsRequest {
@@ -40,6 +45,16 @@ struct ExchangeRevocationsRequest {
   // process_behind unless a majority of the coordinators answers this exchange.
   std::optional<uint64_t> operator_credential_id;
   CIRRUS_FIELDS((1, peers), (2, operator_credential_id));
+};
+
+// Adds `ids` to the node's list, which needs no running generation. It restores the revocations
+// that a cluster has lost. Fails with process_behind as a forced command does.
+struct AddRevocationsRequest {
+  static constexpr rpc::MessageSpec kSpec{"revocation.add", rpc::Access::administrator};
+  using Reply = rpc::Empty;
+
+  std::vector<uint64_t> ids;
+  CIRRUS_FIELDS((1, ids));
 };
 
 }  // namespace cirrus

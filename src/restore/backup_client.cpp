@@ -1,6 +1,7 @@
 #include "restore/backup_client.h"
 
 #include "client/database_context.h"
+#include "protocol/backup_protection.h"
 #include "protocol/expiry_messages.h"
 
 namespace cirrus {
@@ -74,6 +75,10 @@ Task<Status> BackupClient::start_backup(backup::StoreAccess store,
       co_return make_error(ErrorCode::invalid_argument,
                            "a backup to {} is running; run `cirruskv backup stop` first",
                            current->get_url());
+    }
+    if (database_.get_options().transport.tls != nullptr) {
+      CIRRUS_CO_RETURN_IF_ERROR(check_store_confidentiality(
+          {(*objects)->get_url(), store.location.s3}, !store.user_key.empty(), current));
     }
     const Result<backup::Repository> repository =
         co_await backup::Repository::open_or_create(runtime, store, {status->instance_id});

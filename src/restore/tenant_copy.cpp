@@ -3,6 +3,7 @@
 #include "backup/export_writer.h"
 #include "backup/history_check.h"
 #include "base/probe.h"
+#include "protocol/backup_protection.h"
 #include "restore/backup_client.h"
 #include "restore/staging.h"
 #include "runtime/combinators.h"
@@ -110,6 +111,9 @@ Task<Status> export_tenant(Database& database, Bytes name, backup::StoreAccess s
   CIRRUS_CO_RETURN_IF_ERROR(tenant);
   const Result<BackupStatus> cluster = co_await client.get_status();
   CIRRUS_CO_RETURN_IF_ERROR(cluster);
+  if (database.get_options().transport.tls != nullptr) {
+    CIRRUS_CO_RETURN_IF_ERROR(check_store_confidentiality(store.location, !store.user_key.empty()));
+  }
   const Result<backup::Repository> repository = co_await backup::Repository::open_or_create(
       database.get_runtime(), std::move(store), {cluster->instance_id, tenant->id});
   CIRRUS_CO_RETURN_IF_ERROR(repository);

@@ -15,6 +15,9 @@ constexpr std::chrono::seconds kMaxExpiryCheckInterval = 1min;
 Authenticator::Authenticator(Runtime& runtime, std::shared_ptr<TlsContext> tls)
     : runtime_(runtime), tls_(std::move(tls)), tasks_(runtime.get_scheduler()) {
   if (tls_ == nullptr) return;
+  if (const Status status = tls_->get_revocation_file().take_read_failure(); !status.is_ok()) {
+    runtime_.log(Severity::warning, "revocation_file_unreadable", "{}", status.get_error().message);
+  }
   authorities_ = tls_->get_authorities();
   tenant_ = tls_->get_credential().principal.tenant;
   tasks_.spawn(reload_credential());

@@ -42,31 +42,43 @@ uint64_t ConnectionLimiter::begin_handshake(ServerChannel& channel, const std::s
       std::min(limits_.max_handshake_count, max_socket_count - client_count_)) {
     return last_connection_id_;
   }
-  const std::optional<uint64_t> silent_id = find_silent_handshake();
-  if (!silent_id.has_value() && 2 * handshake_queue_.get_queued_count() > handshakes_.get_size()) {
+  classify_old_handshakes();
+  std::optional<uint64_t> suspect_id =
+      find_suspect(silent_handshakes_, &ServerChannel::has_client_hello);
+  if (!suspect_id.has_value() && 2 * handshake_queue_.get_queued_count() > handshakes_.get_size()) {
     handshake_queue_.reject_last();
-  } else {
-    const uint64_t evicted_id = silent_id.value_or(handshakes_.find_eviction_candidate());
-    evict_connection(*handshake_channels_.find(evicted_id),
-                     {ErrorCode::server_overloaded, "too many handshakes"});
+    return last_connection_id_;
   }
+  if (!suspect_id.has_value())
+    suspect_id = find_suspect(anonymous_handshakes_, &ServerChannel::has_identified_hello);
+  evict_connection(
+      *handshake_channels_.find(suspect_id.value_or(handshakes_.find_eviction_candidate())),
+      {ErrorCode::server_overloaded, "too many handshakes"});
   return last_connection_id_;
 }
 
-// A socket counts as silent if it lacks a ClientHello although a quarter of the limit has been
-// accepted since. Unlike a timeout, that grace period does not depend on the rate of connections.
-std::optional<uint64_t> ConnectionLimiter::find_silent_handshake() {
+// A socket is a suspect if it lacks a ClientHello, or an identified one, although a quarter of the
+// limit has been accepted since. Unlike a timeout, that grace period does not depend on the rate of
+// connections.
+void ConnectionLimiter::classify_old_handshakes() {
   const uint64_t end_id = last_connection_id_ - handshakes_.get_size() / 4;
   for (auto entry = handshake_channels_.upper_bound(last_examined_id_);
        entry != handshake_channels_.end() && entry->first < end_id; ++entry) {
-    last_examined_id_ = entry->first;
-    if (entry->second->has_client_hello()) continue;
-    silent_handshakes_.add_connection(entry->first, handshakes_.get_host(entry->first));
+    const auto& [id, channel] = *entry;
+    last_examined_id_ = id;
+    if (!channel->has_client_hello())
+      silent_handshakes_.add_connection(id, handshakes_.get_host(id));
+    if (!channel->has_identified_hello())
+      anonymous_handshakes_.add_connection(id, handshakes_.get_host(id));
   }
-  while (silent_handshakes_.get_size() > 0) {
-    const uint64_t connection_id = silent_handshakes_.find_eviction_candidate();
-    if (!handshake_channels_.at(connection_id)->has_client_hello()) return connection_id;
-    silent_handshakes_.remove_connection(connection_id);
+}
+
+std::optional<uint64_t> ConnectionLimiter::find_suspect(HandshakeSet& suspects,
+                                                        bool (ServerChannel::*is_cleared)() const) {
+  while (suspects.get_size() > 0) {
+    const uint64_t connection_id = suspects.find_eviction_candidate();
+    if (!(handshake_channels_.at(connection_id)->*is_cleared)()) return connection_id;
+    suspects.remove_connection(connection_id);
   }
   return std::nullopt;
 }
@@ -75,6 +87,7 @@ void ConnectionLimiter::end_handshake(uint64_t connection_id) {
   handshake_channels_.erase(connection_id);
   handshakes_.remove_connection(connection_id);
   silent_handshakes_.remove_connection(connection_id);
+  anonymous_handshakes_.remove_connection(connection_id);
 }
 
 void ConnectionLimiter::update_orphaned_bytes(const Principal& principal, size_t previous_bytes,

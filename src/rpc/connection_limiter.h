@@ -67,7 +67,10 @@ class ConnectionLimiter {
   static size_t measure_memory(const Connections& connections);
   static std::vector<size_t> list_stream_bytes(const Connections& connections);
   size_t find_stream_share(const Principal& principal, size_t max_bytes);
-  std::optional<uint64_t> find_silent_handshake();
+  void classify_old_handshakes();
+  // Returns the eviction candidate of `suspects`, after it has removed those that are `is_cleared`.
+  std::optional<uint64_t> find_suspect(HandshakeSet& suspects,
+                                       bool (ServerChannel::*is_cleared)() const);
   void end_handshake(uint64_t connection_id);
   void evict_connection(Connections::value_type connection, const Error& error);
   Task<> enforce_memory_limit();
@@ -82,6 +85,8 @@ class ConnectionLimiter {
   HandshakeSet handshakes_;
   // Includes each handshake up to `last_examined_id_` that lacks a ClientHello.
   HandshakeSet silent_handshakes_;
+  // The same for those that lack an identified one.
+  HandshakeSet anonymous_handshakes_;
   uint64_t last_examined_id_ = 0;
   std::map<GroupId, size_t> orphaned_bytes_;  // No value is 0.
   size_t total_orphaned_bytes_ = 0;

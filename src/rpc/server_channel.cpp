@@ -156,7 +156,6 @@ Task<Status> ServerChannel::admit_peer(PeerConnection& peer, Authenticator& auth
   CIRRUS_CO_RETURN_IF_ERROR(hello);
   if (eviction_.is_ready()) co_return eviction_.get_value();
   peer_wire_version_ = hello->newest_wire_version;
-  admission_time_ = runtime_.get_time();
   if (peer.credential.has_value()) credential_id_ = peer.credential->id;
   peer_restore_id_ = hello->restore_id;
   if (hello->is_node && principal_.access == Access::node) {
@@ -202,6 +201,8 @@ Status ServerChannel::handle_frame(const Frame& frame) {
       const Status status = deliver_request(frame);
       if (status.is_ok()) return {};
       if (frame.call_id != 0) send_frame(FrameKind::failure, frame.call_id, status.get_error());
+      // The sender of a one-way message assumes that no later one arrives if that one is lost.
+      if (frame.call_id == 0 && status.has_error(ErrorCode::process_behind)) return status;
       // A failed decode throws an exception, which costs far more CPU time than a valid request.
       return is_client_ && status.has_error(ErrorCode::malformed_message) ? status : Status();
     }
@@ -248,8 +249,7 @@ Status ServerChannel::deliver_request(const Frame& frame) {
   CIRRUS_RETURN_IF_ERROR(check_peer_restore(service_id));
   if (services_.request_filter && credential_id_.has_value()) {
     CIRRUS_RETURN_IF_ERROR(services_.request_filter(
-        {service_id, handler->second.access, handler->second.is_open_to_other_instances, is_client_,
-         *credential_id_, admission_time_}));
+        {service_id, message_type, handler->second.access, is_client_, *credential_id_}));
   }
   delivered_message_type_ = message_type;
   if (is_client_)
@@ -340,8 +340,7 @@ void ServerChannel::handle_close(const Error& /*error*/) {
 }
 
 size_t ServerChannel::get_max_input_frame_bytes() const {
-  return principal_.access == Access::node ? options_.max_frame_bytes
-                                           : options_.max_client_frame_bytes;
+  return is_client_ ? options_.max_client_frame_bytes : options_.max_frame_bytes;
 }
 
 bool ServerChannel::should_pause_input() const {

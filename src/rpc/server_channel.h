@@ -28,11 +28,10 @@ using HandlerTable = HashMap<uint32_t, Handler>;
 // A request from a peer with a credential.
 struct RequestOrigin {
   ServiceId service = 0;
+  uint32_t message_type = 0;
   Access required_access = Access::node;
-  bool is_open_to_other_instances = false;
   bool is_client = false;
   CredentialId credential_id = 0;
-  Instant admission_time;  // Of the connection.
 };
 
 using RequestFilter = std::function<Status(const RequestOrigin&)>;
@@ -74,6 +73,11 @@ class ServerChannel final : public Channel {
   // Whether the peer has sent its whole ClientHello. Requires: the handshake has not ended.
   bool has_client_hello() const {
     return handshake_ticket_ != nullptr && handshake_ticket_->has_requested_step();
+  }
+
+  // Whether that ClientHello has a known tag or an authority proof.
+  bool has_identified_hello() const {
+    return has_client_hello() && !handshake_ticket_->is_anonymous();
   }
 
   void register_stream(uint32_t call_id, StreamWindow& window);
@@ -134,7 +138,6 @@ class ServerChannel final : public Channel {
   Address peer_address_;  // Empty for calls within the process.
   Principal principal_;
   std::optional<CredentialId> credential_id_;
-  Instant admission_time_;
   const HandshakeQueue::Ticket* handshake_ticket_ = nullptr;  // Only during the handshake.
   uint32_t peer_wire_version_ = kNewestWireVersion;
   uint64_t peer_instance_id_ = 0;

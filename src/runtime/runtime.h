@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -93,6 +94,10 @@ class Runtime {
     write_log(severity, event, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
+  // Records an info event for each message. log() drops events while their destination is blocked;
+  // this returns once they cannot be dropped any more, or fails with io_error. `event` is constant.
+  virtual Task<Status> log_reliably(std::string_view event, std::vector<std::string> messages);
+
   void set_minimum_severity(Severity severity) { minimum_severity_ = severity; }
 
   // Ends the process as a crash would: nothing more is sent or written. This is the response to
@@ -104,6 +109,8 @@ class Runtime {
 
  protected:
   Runtime(uint64_t seed, Instant now) : scheduler_(now), random_(seed) {}
+
+  Severity get_minimum_severity() const { return minimum_severity_; }
 
   virtual void write_log(Severity severity, std::string_view event, std::string_view message) = 0;
   virtual void exit_with_error(const Error& error) = 0;

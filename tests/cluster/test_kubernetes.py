@@ -163,3 +163,13 @@ def test_restart_by_the_probe_keeps_the_cluster_file_and_the_commits(cluster):
     finish_bench(bench)
     wait_until(cluster.pods[0].is_ready, "the readiness after the last restart")
     cluster.run("verify")
+
+
+def test_only_the_monitoring_namespace_reaches_the_metrics():
+    (policy,) = (item["spec"] for item in MANIFEST["items"] if item["kind"] == "NetworkPolicy")
+    for item in MANIFEST["items"]:
+        if item["kind"] == "StatefulSet":
+            labels = item["spec"]["template"]["metadata"]["labels"]
+            assert policy["podSelector"]["matchLabels"].items() <= labels.items()
+    open_ports = [rule["ports"] for rule in policy["ingress"] if "from" not in rule]
+    assert open_ports == [[{"port": 4500}]]

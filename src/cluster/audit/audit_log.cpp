@@ -1,16 +1,31 @@
 #include "cluster/audit/audit_log.h"
 
+#include "protocol/controller_messages.h"
+
 namespace cirrus {
+namespace {
+
+Task<> ignore_status(Task<Status> task) { static_cast<void>(co_await task); }
+
+}  // namespace
+
+bool is_urgent_request(const ConfigureRequest& request) {
+  ConfigureRequest revocation{.credentials_to_revoke = request.credentials_to_revoke,
+                              .configuration_version = request.configuration_version};
+  revocation.request_id = request.request_id;
+  revocation.expiry = request.expiry;
+  return request == revocation;
+}
 
 AuditedRequest::AuditedRequest(Runtime& runtime, const rpc::ReplyHandle& caller,
                                ChangeDescriptions changes)
-    : runtime_(runtime), caller_(caller.describe_caller()), changes_(std::move(changes)) {
-  for (const std::string& change : changes_) {
-    runtime_.log(Severity::info, "audit_request", "{}; by {}", change, caller_);
-  }
-}
+    : runtime_(runtime), caller_(caller.describe_caller()), changes_(std::move(changes)) {}
 
-void AuditedRequest::log_outcome(const Status& status) const {
+Task<Status> AuditedRequest::log_request() const { return log_events("audit_request", ""); }
+
+Task<> AuditedRequest::log_urgent_request() const { return ignore_status(log_request()); }
+
+Task<> AuditedRequest::log_outcome(const Status& status) const {
   const std::string outcome =
       status.is_ok() ? "succeeded"
                      : fmt::format("{}: {}",
@@ -18,9 +33,15 @@ void AuditedRequest::log_outcome(const Status& status) const {
                                        ? "outcome unknown"
                                        : "failed",
                                    status.get_error().to_string());
+  return ignore_status(log_events("audit", "; " + outcome));
+}
+
+Task<Status> AuditedRequest::log_events(std::string_view event, std::string_view suffix) const {
+  std::vector<std::string> messages;
   for (const std::string& change : changes_) {
-    runtime_.log(Severity::info, "audit", "{}; by {}; {}", change, caller_, outcome);
+    messages.push_back(fmt::format("{}; by {}{}", change, caller_, suffix));
   }
+  return runtime_.log_reliably(event, std::move(messages));
 }
 
 }  // namespace cirrus

@@ -3,8 +3,8 @@
 // The node that handles an administrative change logs `audit_request` before it acts, and `audit`
 // with the outcome before it replies.
 //
-// Invariant: no change applies before its `audit_request`. One without `audit` has an unknown
-// outcome.
+// Invariant: no change applies before its `audit_request` is in stderr or on the node's disk,
+// unless it is urgent. One without `audit` has an unknown outcome.
 
 #include <functional>
 #include <memory>
@@ -17,13 +17,28 @@ namespace cirrus {
 // One phrase for each change of a request, such as "create tenant 'shop'". Empty for a mere read.
 using ChangeDescriptions = std::vector<std::string>;
 
+struct AcceptRecoveryPlanRequest;
+struct ConfigureRequest;
+
+// Whether the request only revokes credentials or ends an outage, which no failure to log may
+// block.
+bool is_urgent_request(const ConfigureRequest& request);
+inline bool is_urgent_request(const AcceptRecoveryPlanRequest& /*request*/) { return true; }
+bool is_urgent_request(const auto& /*request*/) { return false; }
+
 class AuditedRequest {
  public:
   AuditedRequest(Runtime& runtime, const rpc::ReplyHandle& caller, ChangeDescriptions changes);
 
-  void log_outcome(const Status& status) const;
+  // Await one of these two before the change. After an error the change must not apply.
+  Task<Status> log_request() const;
+  Task<> log_urgent_request() const;
+
+  Task<> log_outcome(const Status& status) const;
 
  private:
+  Task<Status> log_events(std::string_view event, std::string_view suffix) const;
+
   Runtime& runtime_;
   std::string caller_;
   ChangeDescriptions changes_;
@@ -51,8 +66,11 @@ class AuditedHandlers {
 
     Task<> handle_request(Request request, rpc::Responder<Reply> responder) {
       const AuditedRequest audit(runtime, responder, describe(request));
+      const Status logged = co_await audit.log_request();
+      if (!logged.is_ok() && !is_urgent_request(request))
+        co_return responder.fail(logged.get_error());
       const Result<Reply> reply = co_await apply(std::move(request));
-      audit.log_outcome(reply.to_status());
+      co_await audit.log_outcome(reply.to_status());
       responder.send_result(reply);
     }
 

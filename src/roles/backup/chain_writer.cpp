@@ -3,6 +3,7 @@
 #include "backup/chain_rules.h"
 #include "backup/history_check.h"
 #include "base/probe.h"
+#include "protocol/revocation_messages.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::backup {
@@ -164,7 +165,22 @@ Task<Status> ChainWriter::write_catalog(Manifest& manifest) {
   co_return Status();
 }
 
+// The node's list is complete, whereas the view has only the latest revocations.
+Task<Status> ChainWriter::write_revocations() {
+  rpc::Transport& transport = context_.role.transport;
+  if (transport.get_options().tls == nullptr) co_return Status();
+  const Result<ListRevocationsReply> list =
+      co_await transport.call({context_.role.node.address, kRevocationService},
+                              ListRevocationsRequest{revocation_checksum_});
+  if (!list.is_ok() || !list->ids.has_value()) co_return list.to_status();
+  const Status status = co_await revocations_.write_ids(repository_, *list->ids);
+  if (status.is_ok()) revocation_checksum_ = compute_revocation_checksum(*list->ids);
+  co_return status;
+}
+
 Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
+  const Status revocation_status = co_await write_revocations();
+  CIRRUS_CO_RETURN_IF_ERROR(revocation_status);
   // Retention can delete only what precedes a pass.
   if (is_pass_due(
           manifest, context_.options.min_snapshot_interval,

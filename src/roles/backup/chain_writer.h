@@ -1,5 +1,6 @@
 #pragma once
 
+#include "backup/revocation_objects.h"
 #include "cluster/streams/stream_cursor.h"
 #include "roles/backup/delta_translator.h"
 #include "roles/backup/retention.h"
@@ -27,6 +28,7 @@ class ChainWriter {
   Task<Status> copy_mutations(Manifest& manifest, std::vector<StreamAssignment> streams);
   Task<Result<CopyMutationsReply>> run_mutation_task(size_t index, CopyMutationsRequest request);
   Task<Status> write_catalog(Manifest& manifest);
+  Task<Status> write_revocations();
 
   const ClusterView& get_view() const { return *context_.role.views.get(); }
   // Fails if the cluster's history no longer continues the context's manifest.
@@ -42,6 +44,8 @@ class ChainWriter {
 
   std::optional<SnapshotCopier> copier_;
   std::optional<Retention> retention_;
+  RevocationWriter revocations_;
+  uint64_t revocation_checksum_ = 0;  // Of the node's list when the store last had all of it.
 };
 
 }  // namespace cirrus::backup

@@ -32,7 +32,16 @@ Result<TenantCopyCursor> TenantCopier::make_first_cursor(TenantId tenant) const 
                           convert_tenant(*metadata.find_tenant(tenant))};
 }
 
-Task<Result<TenantCopyStep>> TenantCopier::handle_copy_tenant(CopyTenantRequest request) {
+Task<> TenantCopier::handle_copy_tenant(CopyTenantRequest request,
+                                        rpc::Responder<TenantCopyStep> responder) {
+  if (responder.get_principal().access != rpc::Access::node) {
+    co_return responder.fail(make_error(ErrorCode::permission_denied,
+                                        "only the distributor accepts an administrator's copy"));
+  }
+  responder.send_result(co_await copy_step(std::move(request)));
+}
+
+Task<Result<TenantCopyStep>> TenantCopier::copy_step(CopyTenantRequest request) {
   const Result<TenantCopyCursor> cursor =
       request.cursor.has_value() ? *request.cursor : make_first_cursor(request.tenant);
   CIRRUS_CO_RETURN_IF_ERROR(cursor);

@@ -5,6 +5,7 @@
 #include "cluster/role.h"
 #include "roles/backup/backup_options.h"
 #include "roles/backup/step_mutations.h"
+#include "rpc/responder.h"
 
 namespace cirrus::backup {
 
@@ -15,8 +16,8 @@ class TenantCopier final : public Role {
   TenantCopier(RoleContext context, const BackupOptions& options)
       : context_(context), options_(options) {}
 
-  // Requires: this node's view and metadata were current after the request was sent.
-  Task<Result<TenantCopyStep>> handle_copy_tenant(CopyTenantRequest request);
+  // Serves only nodes, because the distributor audits an administrator's request.
+  Task<> handle_copy_tenant(CopyTenantRequest request, rpc::Responder<TenantCopyStep> responder);
 
   // Empty unless a copy is running.
   std::optional<Version> find_retained_version() const;
@@ -30,6 +31,8 @@ class TenantCopier final : public Role {
     Instant end_time;
   };
 
+  // Requires: this node's view and metadata were current after the request was sent.
+  Task<Result<TenantCopyStep>> copy_step(CopyTenantRequest request);
   Result<TenantCopyCursor> make_first_cursor(TenantId tenant) const;
   void renew_hold(uint64_t copy_id, Version version);
   Task<Status> read_changes(Version begin_version, StepMutations& changes);

@@ -2,11 +2,32 @@
 
 #include "base/probe.h"
 #include "protocol/feed_rows.h"
+#include "protocol/staging_tenant.h"
 #include "protocol/stored_value.h"
 #include "roles/commit_proxy/clear_routing.h"
 #include "roles/commit_proxy/feed_writer.h"
 
 namespace cirrus::commit_proxy {
+namespace {
+
+Status check_restore_writes(const TenantInfo& tenant, const RequestSummary& summary) {
+  if (summary.has_reserved_writes && !is_staging_name(tenant.name)) {
+    return make_error(
+        ErrorCode::key_outside_legal_range,
+        "only a restore writes or clears keys from \\xff on, and tenant \"{}\" is not "
+        "being restored",
+        escape_bytes(tenant.name));
+  }
+  if (summary.has_absolute_deadlines && !is_staging_name(tenant.name)) {
+    return make_error(ErrorCode::invalid_time_to_live,
+                      "only a restore sets absolute deadlines, and tenant \"{}\" is not being "
+                      "restored; set a time to live",
+                      escape_bytes(tenant.name));
+  }
+  return {};
+}
+
+}  // namespace
 
 Admission::Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant,
                      PausedGrowthBudget& growth_budget, QuotaTolerance& quota_tolerance)
@@ -42,6 +63,7 @@ Status Admission::check_permission(const CommitRequest& request,
   if (tenant == nullptr) {
     return make_error(ErrorCode::tenant_not_found, "no tenant has id {:x}", request.tenant);
   }
+  CIRRUS_RETURN_IF_ERROR(check_restore_writes(*tenant, summary));
   if (tenant->is_locked) {
     CIRRUS_PROBE("a commit meets a locked tenant");
     return make_error(ErrorCode::tenant_locked, "tenant \"{}\" is being deleted",

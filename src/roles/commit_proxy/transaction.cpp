@@ -24,9 +24,11 @@ Status check_ranges(const KeyRangeList& ranges, size_t& key_bytes) {
   return {};
 }
 
-Status check_tenant_map_reads(const KeyRangeList& names, const rpc::Principal& principal) {
+Status check_tenant_map_reads(const CommitRequest& request, const rpc::Principal& principal) {
+  const KeyRangeList& names = request.tenant_map_read_names;
   // A conflict would reveal the names of other tenants.
-  if (!names.empty() && principal.access == rpc::Access::tenant) {
+  if ((!names.empty() || request.tenant_map_read_version.has_value()) &&
+      principal.access == rpc::Access::tenant) {
     return make_error(ErrorCode::permission_denied, "the credential cannot read the tenant map");
   }
   BytesView previous_end;
@@ -46,7 +48,16 @@ bool is_versionstamped(MutationType type) {
          type == MutationType::set_versionstamped_value;
 }
 
-// Requires: check_mutation() succeeds. No versionstamp begins with the byte \xfe or \xff.
+// No versionstamp begins with the byte \xfe or \xff.
+bool is_reserved_write(const MutationView& mutation) {
+  if (mutation.type == MutationType::clear_range) return mutation.value > kUserKeyEnd;
+  if (!mutation.key.starts_with(kUserKeyEnd)) return false;
+  return mutation.key != kMetadataVersionKey ||
+         mutation.type != MutationType::set_versionstamped_value ||
+         mutation.value != Bytes(kVersionstampBytes + sizeof(uint32_t), '\0');
+}
+
+// Requires: check_mutation() succeeds.
 Status check_writable(const MutationView& mutation) {
   const bool is_range = mutation.type == MutationType::clear_range;
   const BytesView key = is_range ? mutation.value : mutation.key;
@@ -68,12 +79,13 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
   CIRRUS_RETURN_IF_ERROR(check_count("conflict ranges",
                                      request.read_ranges.size() + request.write_ranges.size(),
                                      kMaxConflictRangeCount));
-  CIRRUS_RETURN_IF_ERROR(check_tenant_map_reads(request.tenant_map_read_names, principal));
+  CIRRUS_RETURN_IF_ERROR(check_tenant_map_reads(request, principal));
   RequestSummary summary;
   CIRRUS_RETURN_IF_ERROR(
       check_count("expiry spans", request.expiry_spans.size(), request.mutations.size()));
   for (const ExpirySpan& span : request.expiry_spans) {
     CIRRUS_RETURN_IF_ERROR(check_expiry(span.expiry));
+    summary.has_absolute_deadlines |= span.expiry.deadline != 0s;
   }
   summary.has_value_headers = !request.expiry_spans.empty();
   size_t content_bytes = 0;
@@ -81,7 +93,10 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
   CIRRUS_RETURN_IF_ERROR(check_ranges(request.write_ranges, content_bytes));
   for (const MutationView& mutation : request.mutations) {
     CIRRUS_RETURN_IF_ERROR(check_mutation(mutation));
-    CIRRUS_RETURN_IF_ERROR(check_writable(mutation));
+    if (is_reserved_write(mutation)) {
+      CIRRUS_RETURN_IF_ERROR(check_writable(mutation));
+      summary.has_reserved_writes = true;
+    }
     content_bytes += mutation.key.size() + mutation.value.size();
     summary.has_versionstamps |= is_versionstamped(mutation.type);
     if (mutation.type == MutationType::clear_range) ++summary.range_clear_count;

@@ -27,6 +27,9 @@ struct RequestSummary {
   bool has_value_headers = false;
   // Whether the submission has the write conflicts of protocol/expiry_conflicts.h.
   bool has_sweep_conflicts = false;
+  // Only a restore may send either, so both need a staging tenant.
+  bool has_reserved_writes = false;
+  bool has_absolute_deadlines = false;
   std::optional<CheckedGrowth> growth;  // Set if the tenant was over its storage quota on arrival.
 };
 

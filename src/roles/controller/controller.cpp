@@ -9,6 +9,7 @@
 #include "cluster/audit/cluster_changes.h"
 #include "cluster/link_service.h"
 #include "cluster/placement_policy.h"
+#include "protocol/backup_protection.h"
 #include "roles/controller/clock_reconciler.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/failure_detection/coordinator_monitor.h"
@@ -318,6 +319,7 @@ class Controller final : public ControllerRole {
     }
     if (publisher_.get_view() != nullptr) {
       status.view = *publisher_.get_view();
+      redact_secrets(status.view->state.configuration);
       status.planned_coordinator_count =
           plan_coordinators(status.view->state, registry_, options_).size();
       std::vector<NodeInfo> storage_nodes;
@@ -336,7 +338,14 @@ class Controller final : public ControllerRole {
   }
 
   Task<Result<ClusterConfiguration>> handle_configure(ConfigureRequest request) {
-    return store_.configure(std::move(request));
+    if (request.backup_change.has_value() && request.backup_change->configuration.has_value() &&
+        context_.transport.get_options().tls != nullptr) {
+      const BackupDestination& destination = request.backup_change->configuration->destination;
+      CIRRUS_CO_RETURN_IF_ERROR(
+          check_store_confidentiality(destination.location, !destination.backup_key.empty(),
+                                      store_.get_state().configuration.backup));
+    }
+    co_return co_await store_.configure(std::move(request));
   }
 
   Task<Status> wait_until_proxies_have_view() {

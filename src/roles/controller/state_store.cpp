@@ -1,5 +1,6 @@
 #include "roles/controller/state_store.h"
 
+#include "protocol/backup_protection.h"
 #include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
@@ -125,7 +126,9 @@ Task<Result<ClusterConfiguration>> StateStore::configure(ConfigureRequest reques
   // Without an id, another request may have set the same values.
   const bool may_have_applied = pending->refusal.is_ok() || request.request_id != 0;
   if (may_have_applied && is_request_in_effect(request, state_.configuration)) {
-    co_return state_.configuration;
+    ClusterConfiguration configuration = state_.configuration;
+    redact_secrets(configuration);
+    co_return configuration;
   }
   CIRRUS_CO_RETURN_IF_ERROR(pending->refusal);
   co_return make_error(ErrorCode::not_committed,

@@ -111,9 +111,10 @@ class CoordinatorRole final : public Coordinator {
     context_.runtime.log(Severity::warning, "coordinators_forced", "an operator names {} nodes",
                          request.new_coordinators.size());
     const AuditedRequest audit(context_.runtime, responder, describe_forced_coordinators(request));
+    co_await audit.log_urgent_request();
     const Status status = co_await force_coordinators(context_.transport, request.old_coordinators,
                                                       request.new_coordinators);
-    audit.log_outcome(status);
+    co_await audit.log_outcome(status);
     if (!status.is_ok()) co_return responder.fail(status.get_error());
     const RegisterInventory inventory = co_await collect_register_inventory(
         context_.transport, request.new_coordinators, InventoryExtent::all);

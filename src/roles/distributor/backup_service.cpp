@@ -1,5 +1,6 @@
 #include "roles/distributor/backup_service.h"
 
+#include "protocol/backup_protection.h"
 #include "roles/distributor/change_describer.h"
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/tenant_changes.h"
@@ -75,6 +76,7 @@ Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest 
     const IncarnationId incarnation = state.history.lineage.get_id();
     return !check_restore_continues(context_.metadata.get_metadata(), restore, incarnation).is_ok();
   });
+  redact_secrets(status.configuration);
   if (!status.configuration.has_value()) co_return status;
   Result<BackupProgress> progress = co_await context_.transport.call(
       {context_.node.address, kBackupService}, BackupProgressRequest{});

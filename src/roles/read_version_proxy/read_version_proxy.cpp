@@ -87,7 +87,9 @@ class ReadVersionProxy final : public Role {
 
   void handle_read_version(ReadVersionRequest request, rpc::Responder<ReadVersionReply> responder) {
     Status status = check_first_reads(request.first_reads, responder.get_principal());
-    if (status.is_ok() && !request.ignores_salvage) status = check_salvage();
+    const bool ignores_salvage =
+        request.ignores_salvage && responder.get_principal().access == rpc::Access::node;
+    if (status.is_ok() && !ignores_salvage) status = check_salvage();
     if (!status.is_ok()) return responder.fail(status.get_error());
     exclude_unmetered_reads(request.first_reads);
     transaction_count_ += request.transaction_count;

@@ -22,8 +22,7 @@ Task<Status> HandshakeQueue::Ticket::begin_step() {
     const bool is_tag_known = queue_.client_tags_.contains(tag_);
     if (!is_tag_known) round_count += host_counts.size() - 1;
     const bool has_priority = step_count_ > 0 && step_count_ <= kMaxPriorityStepCount;
-    step_queue_ =
-        is_tag_known || has_authority_proof_ ? &queue_.identified_steps_ : &queue_.anonymous_steps_;
+    step_queue_ = is_anonymous() ? &queue_.anonymous_steps_ : &queue_.identified_steps_;
     position_ = step_queue_->tickets.emplace(
         has_priority ? 0 : step_queue_->current_round + round_count, this);
     state_ = State::queued;

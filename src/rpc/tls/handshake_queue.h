@@ -49,6 +49,12 @@ class HandshakeQueue {
     Task<Status> begin_step();
     void end_step();
 
+    // Whether the peer has shown neither a known tag nor an authority proof.
+    bool is_anonymous() const {
+      return !has_authority_proof_ && !queue_.client_tags_.contains(tag_) &&
+             !queue_.node_tags_.contains(tag_);
+    }
+
     bool has_requested_step() const { return state_ != State::idle || step_count_ > 0; }
     bool is_awaiting_first_step() const { return state_ == State::queued && step_count_ == 0; }
 

@@ -41,11 +41,27 @@ bool RevocationFile::contains_id(CredentialId id) const {
   return ids_.contains(id);
 }
 
+Result<std::vector<CredentialId>> RevocationFile::list_ids() const {
+  const std::scoped_lock lock(mutex_);
+  CIRRUS_RETURN_IF_ERROR(read_status_);
+  return std::vector(ids_.begin(), ids_.end());
+}
+
+Status RevocationFile::take_read_failure() {
+  const std::scoped_lock lock(mutex_);
+  if (read_status_.is_ok() || std::exchange(is_failure_reported_, true)) return {};
+  return read_status_;
+}
+
 void RevocationFile::read_file() {
   std::ifstream file(path_);
   for (std::string word; file >> word;) {
     if (const std::optional<CredentialId> id = parse_credential_id(word)) ids_.insert(*id);
   }
+  read_status_ = {};
+  if (file.is_open() ? !file.bad() : errno == ENOENT) return;
+  read_status_ = make_error(ErrorCode::io_error, "cannot read the revoked credentials in {}: {}",
+                            path_, describe_errno());
 }
 
 }  // namespace cirrus::rpc

@@ -22,12 +22,20 @@ class RevocationFile {
 
   bool contains_id(CredentialId id) const;
 
+  // In ascending order. Fails if the file exists, but was unreadable.
+  Result<std::vector<CredentialId>> list_ids() const;
+
+  // Returns that failure only to its first caller, which reports it.
+  Status take_read_failure();
+
  private:
   void read_file();
 
   mutable std::mutex mutex_;
   std::string path_;
   std::set<CredentialId> ids_;
+  Status read_status_;
+  bool is_failure_reported_ = false;
 };
 
 }  // namespace cirrus::rpc

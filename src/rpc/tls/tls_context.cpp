@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "base/checksum.h"
+#include "base/secret_text.h"
 #include "rpc/tls/certificate.h"
 #include "rpc/tls/handshake_records.h"
 #include "rpc/tls/library_context.h"
@@ -160,6 +161,10 @@ bool has_same_scope(const Credential& left, const Credential& right) {
 Result<std::string> read_pem(const PemSource& source) {
   if (source.path.empty()) return source.content;
   const Result<std::unique_ptr<File>> file = open_posix_file_for_reading(source.path);
+  if (std::error_code error; !file.is_ok() && may_contain_key(source.path) &&
+                             !std::filesystem::exists(source.path, error)) {
+    return make_credential_error({.path = std::string(kOmittedSecret)}, "no such file exists");
+  }
   if (!file.is_ok()) return make_credential_error(source, file.get_error().message);
   const Result<uint64_t> size = (*file)->get_size();
   Result<Bytes> content =

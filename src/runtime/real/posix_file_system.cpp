@@ -125,15 +125,16 @@ class PosixFile final : public File {
 
 // In these three functions, `display_path` is the one that errors show.
 Result<FileDescriptor> open_descriptor(const std::string& path, const std::string& display_path,
-                                       int flags) {
-  FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, 0644)));
+                                       int flags, mode_t mode = 0) {
+  FileDescriptor descriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, mode)));
   if (!descriptor.is_valid()) return make_file_error("open", display_path);
   return descriptor;
 }
 
 Result<std::unique_ptr<File>> open_posix_file(const std::string& path,
-                                              const std::string& display_path, int flags) {
-  Result<FileDescriptor> descriptor = open_descriptor(path, display_path, flags);
+                                              const std::string& display_path, int flags,
+                                              mode_t mode = 0) {
+  Result<FileDescriptor> descriptor = open_descriptor(path, display_path, flags, mode);
   CIRRUS_RETURN_IF_ERROR(descriptor);
   return std::make_unique<PosixFile>(*std::move(descriptor), display_path);
 }
@@ -194,7 +195,8 @@ Status PosixFileSystem::check_root_path() {
 
 Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
   return open_posix_file(get_full_path(path), get_display_path(path),
-                         mode == OpenMode::truncate ? O_RDWR | O_CREAT | O_TRUNC : O_RDWR);
+                         mode == OpenMode::truncate ? O_RDWR | O_CREAT | O_TRUNC : O_RDWR,
+                         root_lock_.is_valid() ? 0600 : 0644);
 }
 
 Status PosixFileSystem::create_directory(const std::string& path) {

@@ -14,7 +14,8 @@ class PosixFileSystem final : public FileSystem {
       : root_path_(std::move(root_path)), access_path_(root_path_) {}
 
   // Creates the root directory if needed, and holds an exclusive lock on it until destruction.
-  // All later calls use the locked directory, whatever its path comes to name.
+  // All later calls use the locked directory, whatever its path comes to name. It is a data
+  // directory, which holds secrets, so new files get mode 0600 instead of 0644.
   Status create_and_lock_root();
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;

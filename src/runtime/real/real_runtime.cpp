@@ -15,6 +15,7 @@
 
 #include "base/checksum.h"
 #include "runtime/real/event_poller.h"
+#include "runtime/real/event_spool.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/standard_error.h"
 #include "runtime/real/tcp_network.h"
@@ -117,6 +118,8 @@ Status RealRuntime::open_data_directory(const std::string& path) {
   auto file_system = std::make_unique<PosixFileSystem>(std::filesystem::absolute(path));
   CIRRUS_RETURN_IF_ERROR(file_system->create_and_lock_root());
   disk_ = std::make_unique<ThreadedDisk>(std::move(file_system), get_scheduler(), *poller_);
+  spool_ =
+      std::make_unique<EventSpool>(get_scheduler(), *disk_, *log_writer_, poller_->get_mailbox());
   return {};
 }
 
@@ -211,6 +214,15 @@ void RealRuntime::write_log(Severity severity, std::string_view event, std::stri
     text.insert(0, format_event(Severity::warning, "log_events_dropped", report));
   }
   dropped_event_count_ = log_writer_->enqueue_line(std::move(text)) ? 0 : dropped_event_count_ + 1;
+}
+
+Task<Status> RealRuntime::log_reliably(std::string_view event, std::vector<std::string> messages) {
+  if (spool_ == nullptr || messages.empty() || Severity::info < get_minimum_severity()) {
+    return Runtime::log_reliably(event, std::move(messages));
+  }
+  std::string lines;
+  for (const std::string& message : messages) lines += format_event(Severity::info, event, message);
+  return spool_->write_lines(std::move(lines));
 }
 
 void RealRuntime::exit_with_error(const Error& error) {

@@ -11,6 +11,7 @@
 namespace cirrus {
 
 class EventPoller;
+class EventSpool;
 class Mailbox;
 class StandardErrorWriter;
 class WorkerPool;
@@ -63,6 +64,7 @@ class RealRuntime final : public Runtime {
   Duration get_suspended_time() const override;
   ProcessUsage get_usage() const override;
   Duration time_reference_work() override;
+  Task<Status> log_reliably(std::string_view event, std::vector<std::string> messages) override;
 
  private:
   void write_log(Severity severity, std::string_view event, std::string_view message) override;
@@ -73,6 +75,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<EventPoller> poller_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<EventSpool> spool_;  // Null without a data directory.
   std::unique_ptr<WorkerPool> workers_;
   ObjectStoreFactory object_store_factory_ = nullptr;
   bool is_running_ = false;

@@ -37,8 +37,8 @@ constinit std::atomic<size_t> unwritten_byte_count = 0;
 
 [[gnu::destructor]] void flush_at_exit() { flush_standard_error(); }
 
-void write_to_standard_error(std::string_view text) {
-  if (!kInitialIdentity.has_value() || identify_standard_error() != kInitialIdentity) return;
+bool write_to_standard_error(std::string_view text) {
+  if (!kInitialIdentity.has_value() || identify_standard_error() != kInitialIdentity) return false;
   sigset_t pipe_signal;
   sigset_t previous_mask;
   sigemptyset(&pipe_signal);
@@ -54,6 +54,7 @@ void write_to_standard_error(std::string_view text) {
     text.remove_prefix(byte_count);
   }
   pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  return text.empty();
 }
 
 }  // namespace
@@ -62,26 +63,27 @@ void write_to_standard_error(std::string_view text) {
 struct StandardErrorWriter::Queue {
   void write_lines() {
     for (std::unique_lock lock(mutex); !lines.empty(); lines.pop_front()) {
-      const std::string line = std::move(lines.front());
+      const auto [line, on_completion] = std::move(lines.front());
       lock.unlock();
-      write_to_standard_error(line);
+      const bool is_written = write_to_standard_error(line);
+      if (on_completion) on_completion(is_written);
       unwritten_byte_count -= line.size();
       lock.lock();
     }
   }
 
   std::mutex mutex;
-  std::deque<std::string> lines;
+  std::deque<std::pair<std::string, std::function<void(bool)>>> lines;
 };
 
 StandardErrorWriter::StandardErrorWriter() : queue_(std::make_shared<Queue>()) {}
 
-bool StandardErrorWriter::enqueue_line(std::string line) {
+bool StandardErrorWriter::enqueue_line(std::string line, std::function<void(bool)> on_completion) {
   if (unwritten_byte_count >= kMaxUnwrittenBytes) return false;
   unwritten_byte_count += line.size();
   {
     const std::lock_guard lock(queue_->mutex);
-    queue_->lines.push_back(std::move(line));
+    queue_->lines.emplace_back(std::move(line), std::move(on_completion));
     if (queue_->lines.size() > 1) return true;
   }
   // At the limit of threads, the line may be the only report of that problem.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -18,7 +19,8 @@ class StandardErrorWriter {
   StandardErrorWriter();
 
   // Returns false, and discards `line`, while the process has 1 MiB of unwritten lines.
-  [[nodiscard]] bool enqueue_line(std::string line);
+  // Otherwise another thread later passes `on_completion` whether it has written the whole line.
+  [[nodiscard]] bool enqueue_line(std::string line, std::function<void(bool)> on_completion = {});
 
  private:
   struct Queue;

@@ -91,14 +91,14 @@ TEST_F(SweepOfOneTeam, AMassExpiryIsPacedAndDelaysNoOtherTenant) {
   const UnixTime deadline = world_.get_wall_time() + 20s;
   for (size_t first = 0; first < kRowCount; first += 1000) {
     commit_writes([&](Transaction& transaction) {
-      transaction.set_expiry({.deadline = deadline});
+      transaction.set_expiry({.time_to_live = deadline - world_.get_wall_time()});
       for (size_t index = first; index < first + 1000; ++index) {
         transaction.set(fmt::format("row/{:07}", index), "");
       }
     });
   }
   Transaction neighbor(database_, database_.open_tenant("neighbor"));
-  neighbor.set_expiry({.deadline = deadline + 100ms});
+  neighbor.set_expiry({.time_to_live = deadline + 100ms - world_.get_wall_time()});
   neighbor.set("row/neighbor", "");
   ASSERT_EQ(run_to_outcome(neighbor.commit()), "ok");
   world_.run_for(deadline + 1s - world_.get_wall_time());

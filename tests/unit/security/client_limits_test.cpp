@@ -109,6 +109,44 @@ TEST_F(ClientLimitsTest, SilentConnectionsOfManyHostsYieldToTheHandshakesOfOne) 
   for (Call<Bytes>& call : calls) EXPECT_TRUE(call.is_ready() && call.take_result().is_ok());
 }
 
+Task<Bytes> capture_client_hello(std::unique_ptr<Listener> listener) {
+  const std::unique_ptr<Connection> socket = co_await listener->accept();
+  co_await sleep_for(500ms);
+  Bytes hello(16 * kKibibyte, '\0');
+  hello.resize(*socket->read_some(hello));
+  co_return hello;
+}
+
+TEST_F(ClientLimitsTest, HostsThatStallAfterAClientHelloYieldToTheHandshakesOfOne) {
+  auto listener = server_process_.get_runtime().get_network().listen(endpoint_.address);
+  options_.tls = TestAuthority().issue(kFirstTenant);
+  const Call<Bytes> foreign_call = add_client().call(endpoint_, EchoRequest{});
+  const Bytes hello = world_.run(server_process_, capture_client_hello(*std::move(listener)));
+  run_for_a_second();
+
+  start_server({.max_handshake_count = 32}, Principal{Access::node});
+  std::vector<std::unique_ptr<Connection>> sockets;
+  for (int index = 0; index < 32; ++index) {
+    Process& process = world_.add_process(fmt::format("stalled-{}", index));
+    sockets.push_back(
+        *world_.run(process, process.get_runtime().get_network().connect(endpoint_.address)));
+    ASSERT_TRUE(world_.run(process, write_all(*sockets.back(), hello)).is_ok());
+  }
+  run_for_a_second();
+  ASSERT_FALSE(is_closed(*sockets.front()));
+  std::vector<Call<Bytes>> calls;
+  while (calls.size() < 8) calls.push_back(add_client(kFirstTenant).call(endpoint_, EchoRequest{}));
+  run_for_a_second();
+  for (Call<Bytes>& call : calls) EXPECT_TRUE(call.is_ready() && call.take_result().is_ok());
+}
+
+TEST_F(ClientLimitsTest, RequestSizeOfAClientIsLimitedWithoutTls) {
+  options_.max_client_frame_bytes = 100 * kKibibyte;
+  start_server({});
+  EXPECT_FALSE(call_echo(add_client(), Bytes(200 * kKibibyte, 'x')).is_ok());
+  EXPECT_TRUE(call_echo(add_listening_peer(), Bytes(200 * kKibibyte, 'x')).is_ok());
+}
+
 TEST_F(ClientLimitsTest, RequestsOfClosedConnectionsCountAgainstTheirTenant) {
   start_server({.max_memory_bytes = 4 * kMebibyte}, Principal{Access::node});
   options_.tls = authority_.issue(kFirstTenant);

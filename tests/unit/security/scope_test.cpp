@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "backup/tenant_copy_messages.h"
 #include "protocol/claim_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/coordinator_messages.h"
@@ -108,8 +109,21 @@ class Scope : public testing::Test {
             call(storage_, GetRangeRequest{context, range}).to_status(),
             call(storage_, GetRangeRequest{context, range, 0, 0, true}).to_status(),
             call(storage_, WatchRequest{context, "key"}).to_status(),
-            call(storage_, ClaimRowsRequest{context, 1, range}).to_status(),
             call(storage_, EstimateSizeRequest{tenant, range}).to_status()};
+  }
+
+  Status claim_rows(TenantId tenant) {
+    return call(storage_, ClaimRowsRequest{{tenant, get_read_version()}, 1, {"", "\xff"}})
+        .to_status();
+  }
+
+  Status commit_mutation(const MutationView& mutation, Expiry expiry = {}) {
+    CommitRequest request{.tenant = own_tenant_,
+                          .id = {1, ++commit_count_},
+                          .expiry_version = get_read_version() + kVersionsPerSecond};
+    request.mutations.push_back(mutation);
+    append_expiry(request.expiry_spans, 0, expiry);
+    return call(view_.transaction_roles.commit_proxies.front().get_endpoint(), request).to_status();
   }
 
   Status commit(TenantId tenant, bool has_mutation) {
@@ -129,6 +143,7 @@ class Scope : public testing::Test {
     for (const Status& status : run_every_read(other_tenant_, "other")) {
       EXPECT_TRUE(status.has_error(kDenied));
     }
+    EXPECT_TRUE(claim_rows(other_tenant_).has_error(kDenied));
     // The answer does not reveal which names exist.
     EXPECT_TRUE(call(read_version_proxy_, FindTenantRequest{"absent"}).has_error(kDenied));
     const ReadContext bucket{get_outcome_bucket(0), get_read_version()};
@@ -177,6 +192,7 @@ class Scope : public testing::Test {
 TEST_F(Scope, ReadWriteCredentialStaysInItsTenant) {
   connect_as({Access::tenant, own_tenant_});
   expect_reads_of_own_tenant_only();
+  EXPECT_TRUE(claim_rows(own_tenant_).is_ok());
   EXPECT_TRUE(commit(own_tenant_, true).is_ok());
   EXPECT_TRUE(commit(other_tenant_, true).has_error(kDenied));
   EXPECT_TRUE(commit(other_tenant_, false).has_error(kDenied));
@@ -191,12 +207,48 @@ TEST_F(Scope, TenantCredentialCannotConflictWithTenantNames) {
   request.tenant_map_read_names.push_back({"a", "b"});
   const rpc::Endpoint proxy = view_.transaction_roles.commit_proxies.front().get_endpoint();
   EXPECT_TRUE(call(proxy, request).has_error(kDenied));
+  request.tenant_map_read_names = {};  // All names.
+  EXPECT_TRUE(call(proxy, request).has_error(kDenied));
+}
+
+TEST_F(Scope, OnlyARestoreWritesReservedKeysOrAbsoluteDeadlines) {
+  using enum MutationType;
+  const Bytes stamp(kVersionstampBytes + sizeof(uint32_t), '\0');
+  const Bytes stamped_key = "\xff" + stamp.substr(0, kVersionstampBytes) + Bytes("\1\0\0\0", 4);
+  for (const Access access : {Access::tenant, Access::administrator, Access::node}) {
+    connect_as({access, own_tenant_});
+    for (const MutationView& mutation :
+         std::vector<MutationView>{{clear_range, "", "\xff\x80"},
+                                   {clear_range, kMetadataVersionKey, "\xff/n"},
+                                   {set, "\xff", ""},
+                                   {set, "\xff/restore/", ""},
+                                   {add, "\xff/a", "1"},
+                                   {set_versionstamped_key, stamped_key, ""},
+                                   {set, kMetadataVersionKey, stamp},
+                                   {clear, kMetadataVersionKey, ""}}) {
+      EXPECT_TRUE(commit_mutation(mutation).has_error(ErrorCode::key_outside_legal_range))
+          << escape_bytes(mutation.key);
+    }
+    EXPECT_TRUE(commit_mutation({set, "key", ""}, {.deadline = 1s})
+                    .has_error(ErrorCode::invalid_time_to_live));
+    EXPECT_TRUE(commit_mutation({set_versionstamped_value, kMetadataVersionKey, stamp}).is_ok());
+    EXPECT_TRUE(commit_mutation({clear_range, "", "\xff"}).is_ok());
+  }
+}
+
+TEST_F(Scope, AdministratorCopiesATenantOnlyThroughTheDistributor) {
+  connect_as({Access::administrator});
+  const backup::CopyTenantRequest request{.copy_id = 1, .tenant = own_tenant_};
+  EXPECT_TRUE(call({storage_.address, kBackupService}, request).has_error(kDenied));
+  EXPECT_TRUE(call(view_.distributor->get_endpoint(), request).is_ok());
 }
 
 TEST_F(Scope, ReadOnlyCredentialCannotCommit) {
   connect_as({Access::tenant, own_tenant_, true});
   expect_reads_of_own_tenant_only();
   EXPECT_TRUE(commit(own_tenant_, true).has_error(kDenied));
+  // A claim would hide the rows from the tenant's consumers.
+  EXPECT_TRUE(claim_rows(own_tenant_).has_error(kDenied));
   // A write conflict range alone would abort the tenant's other transactions.
   EXPECT_TRUE(commit(own_tenant_, false).has_error(kDenied));
   expect_administration_denied();
@@ -206,6 +258,7 @@ TEST_F(Scope, ReadOnlyCredentialCannotCommit) {
 TEST_F(Scope, AdministratorReachesAllTenantsButNoNodeMessage) {
   connect_as({Access::administrator});
   for (const Status& status : run_every_read(other_tenant_, "other")) EXPECT_TRUE(status.is_ok());
+  EXPECT_TRUE(claim_rows(other_tenant_).is_ok());
   EXPECT_TRUE(commit(other_tenant_, true).is_ok());
   EXPECT_TRUE(call(view_.distributor->get_endpoint(), ListTenantsRequest{{"", "\xff"}}).is_ok());
   expect_node_messages_denied();

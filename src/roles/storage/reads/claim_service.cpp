@@ -19,9 +19,10 @@ constexpr Duration kVersionDuration = Duration(1s) / kVersionsPerSecond;
 constexpr size_t kRowsPerSlot = 32;
 
 Status check_request(const ClaimRowsRequest& request, const rpc::Principal& caller) {
-  if (!caller.can_read(request.context.tenant)) {
+  // A claim changes what the reads of others return.
+  if (!caller.can_write(request.context.tenant)) {
     return make_error(ErrorCode::permission_denied,
-                      "the credential does not permit reads of tenant {:016x}",
+                      "the credential does not permit claims in tenant {:016x}",
                       request.context.tenant);
   }
   return check_range(request.range.begin, request.range.end);
