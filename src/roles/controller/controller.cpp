@@ -13,6 +13,7 @@
 #include "roles/controller/clock_reconciler.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/failure_detection/coordinator_monitor.h"
+#include "roles/controller/failure_detection/heartbeat_delays.h"
 #include "roles/controller/failure_detection/outage_monitor.h"
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
@@ -113,6 +114,7 @@ class Controller final : public ControllerRole {
       const Instant start_time = context_.runtime.get_time();
       co_await sleep_until_tick(context_.runtime, options_.tick_interval);
       registry_.advance_clock(context_.runtime.get_time() - start_time);
+      suspect_late_availability_zone(context_);
       nodes_changed_.notify_all();
       if (!registry_.is_coordinator_majority_cut_off())
         last_reachable_time_ = registry_.get_clock();
@@ -135,6 +137,12 @@ class Controller final : public ControllerRole {
                         "most coordinators answer, but other zones cannot connect to this node");
     }
     if (!recovery_) return std::nullopt;
+    if (has_last_generation_committed_ && !recovery_->has_wait_state() &&
+        is_own_availability_zone_suspect(context_)) {
+      CIRRUS_PROBE("a controller suspects the link of its availability zone");
+      return make_error(ErrorCode::unavailable,
+                        "the heartbeats of other availability zones are late");
+    }
     // Each proves that another candidate may have a link that this controller lacks.
     const bool is_unreachable = is_unreachable_from_other_zones();
     if (registry_.has_relayed_node() || registry_.is_controller_cut_off() || is_unreachable) {
@@ -180,12 +188,13 @@ class Controller final : public ControllerRole {
   }
 
   // Omits the nodes without a heartbeat in the second half of the ping timeout, which may have
-  // failed.
+  // failed, and those whose own link explains it.
   size_t count_reporting_zones(const std::vector<NodeId>& nodes) const {
     std::set<std::string_view> zones;
     for (const NodeId node : nodes) {
       const NodeRecord* record = registry_.find_node(node);
       if (record != nullptr && registry_.is_alive(*record) &&
+          !registry_.is_in_late_availability_zone(node) &&
           registry_.get_clock() - record->last_report_time < options_.link_check_timeout / 2) {
         zones.insert(record->report.node.zone);
       }

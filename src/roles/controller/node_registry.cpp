@@ -125,6 +125,9 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
   deferred_opening_times_.erase(report.node.address);
   record.is_relayed = record.session == 0;
   record.is_silent = false;
+  if (record.is_relayed || clock_ - record.last_report_time >= kLateReportInterval) {
+    record.last_late_time = clock_;
+  }
   const Duration interval =
       std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
   update_storage_stall(record, report, interval);
@@ -286,8 +289,9 @@ uint32_t NodeRegistry::get_penalty(const NodeRecord& record) const {
 
 void NodeRegistry::record_link_fault(NodeId node) {
   record_fault(node);
-  if (const NodeRecord* record = find_node(node)) {
-    link_faults_.record_fault(record->report.node, clock_);
+  if (const auto entry = records_.find(node); entry != records_.end()) {
+    link_faults_.record_fault(entry->second.report.node, clock_);
+    entry->second.last_late_time = clock_;
   }
 }
 
@@ -313,6 +317,18 @@ void NodeRegistry::record_slow_link(const NodeRecord& record, bool was_slow) {
 
 LinkFaults NodeRegistry::get_link_faults(const NodeRecord& record) const {
   return link_faults_.get_faults(record.report.node, clock_);
+}
+
+void NodeRegistry::record_late_availability_zone(const std::string& name) {
+  link_faults_.suspect_availability_zone(name, clock_);
+  late_availability_zone_ = name;
+  lateness_expiry_ = clock_ + options_.node_silence_timeout;
+}
+
+bool NodeRegistry::is_in_late_availability_zone(NodeId node) const {
+  const NodeRecord* record = find_node(node);
+  return clock_ < lateness_expiry_ && record != nullptr &&
+         record->report.node.availability_zone == late_availability_zone_;
 }
 
 // A member may have restarted with other labels.
@@ -383,7 +399,9 @@ bool NodeRegistry::is_relayed(const NodeRecord& record) const {
 }
 
 bool NodeRegistry::has_relayed_node() const {
-  return std::ranges::any_of(records_, [&](const auto& entry) { return is_relayed(entry.second); });
+  return std::ranges::any_of(records_, [&](const auto& entry) {
+    return is_relayed(entry.second) && !is_in_late_availability_zone(entry.first);
+  });
 }
 
 bool NodeRegistry::has_complete_report(NodeId node) const {

@@ -18,6 +18,9 @@ namespace cirrus::controller {
 
 using SessionId = uint64_t;
 
+// Less than a heartbeat interval plus TCP's shortest retransmission timeout.
+inline constexpr Duration kLateReportInterval = 380ms;
+
 // Free bytes do not rule out a lack of inodes or a quota. Only another log recruitment does, and
 // this is the backoff between those.
 struct LogSpaceBackoff {
@@ -32,6 +35,8 @@ struct NodeRecord {
   bool is_relayed = false;  // Whether `report` came through a peer.
   bool is_silent = false;   // It has missed a ping since its last report.
   Duration last_report_time{};
+  // Of the last link fault, relayed report, or report after kLateReportInterval.
+  std::optional<Duration> last_late_time;
   Duration last_healthy_time{};
   Duration last_storage_report_time{};  // Of the last report with a StorageProgress.
 
@@ -113,6 +118,10 @@ class NodeRegistry {
   void record_link_faults(const std::set<NodeId>& nodes);
   LinkFaults get_link_faults(const NodeRecord& record) const;
 
+  // See heartbeat_delays.h. It counts as a link fault of each node there.
+  void record_late_availability_zone(const std::string& name);
+  bool is_in_late_availability_zone(NodeId node) const;
+
   // Those of the register.
   void set_coordinators(const std::vector<NodeInfo>& coordinators) { coordinators_ = coordinators; }
   const std::vector<NodeInfo>& get_coordinators() const { return coordinators_; }
@@ -156,6 +165,7 @@ class NodeRegistry {
   // Whether the node runs, but reaches the controller only through peers. It then is not alive, so
   // it gets no role, but list_nodes() shows it as alive, so its storage replica stays in use.
   bool is_relayed(const NodeRecord& record) const;
+  // Outside a late availability zone, to which no other controller would have a better link.
   bool has_relayed_node() const;
   // Whether the node is alive, and its report describes any copy that it has.
   bool has_complete_report(NodeId node) const;
@@ -200,6 +210,8 @@ class NodeRegistry {
   std::map<NodeId, uint64_t> relay_tokens_;
   std::map<Address, Duration> deferred_opening_times_;  // Of each node's last such report.
   LinkFaultHistory link_faults_;
+  std::string late_availability_zone_;
+  Duration lateness_expiry_{};
   std::vector<NodeInfo> coordinators_;
   std::map<NodeId, Duration> cut_off_times_;
   std::multimap<NodeId, NodeId> log_peers_;

@@ -197,6 +197,21 @@ TEST_P(AvailabilityZoneLink, PacketLossKeepsCommits) {
   check_loss_is_tolerated();
 }
 
+// Pings pass such a link too often to show which nodes share it.
+TEST_P(AvailabilityZoneLink, RolesStayOutsideALossyAvailabilityZone) {
+  name = cluster->get_machine(find_role_outside(RoleKind::log, name)).availability_zone;
+  const Process* controller = &cluster->find_role(RoleKind::controller);
+  get_network().lose_packets(list_members(name), list_outside_processes(), 0.4);
+  run_transactions(8s);
+  recovery_count = 0;
+  run_transactions(40s);
+  EXPECT_EQ(recovery_count, 0);
+  EXPECT_EQ(&cluster->find_role(RoleKind::controller), controller);
+  for (const Process* log : cluster->find_roles(RoleKind::log)) {
+    EXPECT_NE(cluster->get_machine(*log).availability_zone, name);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AvailabilityZoneLink, testing::Range(0, 6));
 
 // The coordinators confirm that no log node is left elsewhere.

@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
 #include "base/probe.h"
 
 namespace cirrus::controller {
 namespace {
 
 constexpr Duration kLinkFaultDuration = 10s;
-// Only a new generation shows whether a lossy link has recovered, so each repetition within this
-// time doubles the duration of a suspicion, up to this time.
-constexpr Duration kMaxSuspicionDuration = 60s;
 constexpr size_t kMinFaultyZoneCount = 2;
 
 }  // namespace
@@ -23,29 +19,27 @@ void LinkFaultHistory::record_fault(const NodeInfo& node, Duration now) {
   zones_[node.zone] = {{now, faults.count + 1}, node.availability_zone};
 
   if (node.availability_zone.empty()) return;
-  const bool is_repeated = suspicion_.availability_zone == node.availability_zone &&
-                           now < suspicion_.expiry + kMaxSuspicionDuration;
-  if (!is_repeated) {
-    if (!has_most_faulty_zones(node.availability_zone, now)) return;
-    CIRRUS_PROBE("the controller suspects the link of an availability zone");
-    suspicion_ = {node.availability_zone};
-  } else if (now >= suspicion_.expiry) {
-    if (!has_most_faulty_zones(node.availability_zone, now)) return;
-    ++suspicion_.repetition_count;
+  if (is_in_suspect_availability_zone(node, now) ||
+      has_most_faulty_zones(node.availability_zone, now)) {
+    suspect_availability_zone(node.availability_zone, now);
   }
-  suspicion_.last_time = now;
-  suspicion_.expiry =
-      now + apply_backoff(kLinkFaultDuration, suspicion_.repetition_count, kMaxSuspicionDuration);
+}
+
+void LinkFaultHistory::suspect_availability_zone(const std::string& name, Duration now) {
+  CIRRUS_PROBE("the controller suspects the link of an availability zone");
+  suspect_ = name;
+  suspicion_time_ = now;
 }
 
 LinkFaults LinkFaultHistory::get_faults(const NodeInfo& node, Duration now) const {
   const LinkFaults faults = get_zone_faults(node.zone, now);
   if (!is_in_suspect_availability_zone(node, now)) return faults;
-  return {suspicion_.last_time, faults.count + 1};
+  return {suspicion_time_, faults.count + 1};
 }
 
 bool LinkFaultHistory::is_in_suspect_availability_zone(const NodeInfo& node, Duration now) const {
-  return now < suspicion_.expiry && node.availability_zone == suspicion_.availability_zone;
+  return !suspect_.empty() && node.availability_zone == suspect_ &&
+         now - suspicion_time_ < kLinkFaultDuration;
 }
 
 LinkFaults LinkFaultHistory::get_zone_faults(const std::string& zone, Duration now) const {

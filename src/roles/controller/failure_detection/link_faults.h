@@ -21,13 +21,14 @@ struct LinkFaults {
 // zones of an availability zone. Times are readings of NodeRegistry::get_clock().
 class LinkFaultHistory {
  public:
+  // Also suspects the node's availability zone if several of its zones have had recent faults, and
+  // more than those of any other. Only one is suspect at a time.
   void record_fault(const NodeInfo& node, Duration now);
+  void suspect_availability_zone(const std::string& name, Duration now);
 
   // Those of the node's zone, or of its availability zone if that is suspect.
   LinkFaults get_faults(const NodeInfo& node, Duration now) const;
 
-  // Whether the node's availability zone is the last one that has had recent faults in several
-  // zones, and in more than any other.
   bool is_in_suspect_availability_zone(const NodeInfo& node, Duration now) const;
 
  private:
@@ -36,18 +37,12 @@ class LinkFaultHistory {
     std::string availability_zone;
   };
 
-  struct Suspicion {
-    std::string availability_zone;
-    Duration last_time{};
-    Duration expiry{};
-    uint32_t repetition_count = 0;
-  };
-
   LinkFaults get_zone_faults(const std::string& zone, Duration now) const;
   bool has_most_faulty_zones(const std::string& availability_zone, Duration now) const;
 
   std::map<std::string, ZoneFaults> zones_;
-  Suspicion suspicion_;
+  std::string suspect_;
+  Duration suspicion_time_{};
 };
 
 }  // namespace cirrus::controller

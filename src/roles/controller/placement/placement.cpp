@@ -256,11 +256,14 @@ void Placement::add_role(const PlacedRole& role) {
 RoleInstance Placement::add_movable_role(const PlacedRole& role, Random& random) {
   const Candidate& current = candidates_.at(role.instance.node.id);
   const PlacementCost cost = compute_cost(role.kind, current);
-  const Candidate* best =
-      cost.unfitness > 0 || current.is_avoided ? find_best_candidate(role.kind, {}) : nullptr;
+  const bool is_late = registry_.is_in_late_availability_zone(role.instance.node.id);
+  const Candidate* best = cost.unfitness > 0 || current.is_avoided || is_late
+                              ? find_best_candidate(role.kind, {})
+                              : nullptr;
   if (best != nullptr) {
     const PlacementCost best_cost = compute_cost(role.kind, *best);
     if (best_cost.unfitness < cost.unfitness ||
+        (is_late && best_cost.unfitness == cost.unfitness && best->link_faults.count == 0) ||
         (current.is_avoided && !best->is_avoided && best_cost < cost)) {
       return assign_role(role.kind, *best, random);
     }

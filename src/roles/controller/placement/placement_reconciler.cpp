@@ -57,6 +57,13 @@ size_t count_confined_groups(const std::vector<LogGroup>& groups) {
   });
 }
 
+bool has_late_role(const NodeRegistry& registry, const GenerationRoles& roles) {
+  return std::ranges::any_of(list_roles(roles.log_groups, roles.transaction_roles),
+                             [&](const PlacedRole& role) {
+                               return registry.is_in_late_availability_zone(role.instance.node.id);
+                             });
+}
+
 bool differs_from_configuration(const ClusterView& view) {
   const auto is_different = [](uint32_t configured_count, size_t count) {
     return configured_count != 0 && configured_count != count;
@@ -249,6 +256,12 @@ std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView
   if (view.get_generation().start_version <= view.state.configuration.min_version) {
     CIRRUS_PROBE("a recovery advances the version");
     return Fault{"an administrator has advanced the version"};
+  }
+
+  if (has_late_role(registry_, {view.get_generation().log_groups, view.transaction_roles}) &&
+      !has_late_role(registry_, *proposed_roles)) {
+    CIRRUS_PROBE("a recovery moves roles out of a late availability zone");
+    return Fault{"the heartbeats of an availability zone are late"};
   }
 
   const Placement current = make_placement(view);

@@ -93,7 +93,11 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
       store_result(wait_for_lost_nodes(*roles), lost_nodes),
       wait_for_fitter_nodes(*roles, configuration));
   if (!check.has_value() && !lost_nodes.has_value()) co_return co_await select_roles(configuration);
-  context_.registry.set_is_controller_cut_off(check && check->is_caller_cut_off);
+  const auto is_late = [&](NodeId node) {
+    return context_.registry.is_in_late_availability_zone(node);
+  };
+  context_.registry.set_is_controller_cut_off(check && check->is_caller_cut_off &&
+                                              !std::ranges::all_of(check->silent_nodes, is_late));
   const std::set<NodeId>& blamed_nodes = check ? check->blamed_nodes : *lost_nodes;
   if (blamed_nodes.empty() && has_changed_node(context_.registry, *roles)) {
     CIRRUS_PROBE("a recruit changes its labels during the link check");

@@ -1,0 +1,25 @@
+# Confined log groups
+
+## Problem
+
+A controller that is cut off with its availability zone sees what it would see if all other machines had failed. It placed all logs beside itself, and the loss of that one
+availability zone then took acknowledged commits. A flap, a one-way block and a slow link all lead there, each through another penalty.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Better blame alone | It helps, but every heuristic errs sometimes, and here an error loses data. |
+| A log in each availability zone that votes | A lossy or half-blocked availability zone votes too, and would stop all commits. |
+| Never confine a group | The loss of all other log nodes would stop a cluster that has a majority and three log zones. |
+| Confine it after a delay | After a heal, TCP's backoff keeps healthy nodes unregistered for an unbounded time. |
+| Confine it only with the coordinators' evidence (chosen) | A majority always includes one outside, whose pings do not cross the suspect link. |
+
+Two cases need no spread. An availability zone with a majority of the coordinators cannot be lost anyway. With log nodes in only one other zone, a fault of that machine cannot be
+told from one of the link, and must not stop the commits. `status` claims no tolerance of an availability zone in either case.
+
+The recruiter asserts that the logs that it starts are those that have passed this check. The script `disturbed_availability_zone_loss` checks the published generations.
+
+## Cost
+
+If the other log nodes run, but fail every link check, commits wait although one availability zone could serve. That takes faults in two availability zones.

@@ -1,0 +1,17 @@
+#pragma once
+
+// A ping often passes a lossy link, but the heartbeats of all nodes behind it are often late. An
+// availability zone is *late* if that has just been true of most of its zones, and of at least two.
+
+#include "roles/controller/controller_context.h"
+
+namespace cirrus::controller {
+
+// Suspects the only late availability zone, if the controller and all roles can do without it.
+void suspect_late_availability_zone(const ControllerContext& context);
+
+// Whether several availability zones are late, but not the controller's, whose link is then the
+// likelier fault.
+bool is_own_availability_zone_suspect(const ControllerContext& context);
+
+}  // namespace cirrus::controller
