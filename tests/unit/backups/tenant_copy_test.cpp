@@ -51,6 +51,32 @@ TEST_F(TenantCopy, ACloneOutlastsTheReadWindowAndARecovery) {
   EXPECT_EQ(compare_copy(), "ok");
 }
 
+TEST_F(TenantCopy, ACloneAndAnExportHaveTheQuotaAndTheFeedsOfTheirVersion) {
+  start_cluster(1000);
+  Database& database = get_database();
+  Process& exporter = cluster->get_world().add_process("exporter");
+  RestoreProgress export_progress;
+  const Future<Status> export_result = cluster->get_world().start(
+      exporter, export_tenant(cluster->open_database(exporter), "shop", store, export_progress));
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return export_progress.written_bytes > 0; }));
+  exporter.pause();
+  const Future<Status> clone_result = start_clone();
+  process->pause();
+  const TenantQuota quota{.storage_bytes = kGibibyte};
+  ASSERT_EQ(describe(cluster->run(database.set_tenant_quota("shop", quota))), "ok");
+  ASSERT_TRUE(cluster->run(database.create_feed("shop", {"changes", "orders/", 1h})).is_ok());
+  process->resume();
+  exporter.resume();
+  ASSERT_EQ(wait_for_result(clone_result), "ok");
+  ASSERT_EQ(wait_for_result(export_result), "ok");
+  ASSERT_EQ(describe(cluster->run(import_tenant(database, store, "import", {}, progress))), "ok");
+  const Metadata metadata = get_metadata();
+  for (const char* name : {"copy", "import"}) {
+    EXPECT_EQ(metadata.find_tenant_by_name(name)->quota, quota) << name;
+    EXPECT_NE(metadata.find_tenant_by_name(name)->find_feed("changes"), nullptr) << name;
+  }
+}
+
 TEST_F(TenantCopy, TheLogsRetainTheCommitsOfACopyOnlyForTheHoldDuration) {
   options.roles.log->cache_bytes = 16 * kKibibyte;
   start_cluster(1000);

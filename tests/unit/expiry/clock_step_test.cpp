@@ -1,0 +1,172 @@
+// Steps of all coordinators' clocks expire no key early, and the cluster's time recovers from them.
+
+#include "cluster/status/cluster_status.h"
+#include "restore/backup_client.h"
+#include "roles/controller/clock_reconciler.h"
+#include "unit/controller/restore_plan.h"
+#include "unit/expiry/expiry_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr Duration kStep = 48h;
+constexpr Duration kAcceptanceDelay = controller::ClockReconciler::kLastingComparisonCount * 1100ms;
+
+class ClockStep : public ExpiryFixture {
+ protected:
+  ClockStep() {
+    set_expiring("distant", 24h);
+    distant_deadline = world_.get_time() + 24h;
+    world_.run_for(2s);
+  }
+
+  void set_wall_clock_errors(Duration error) {
+    for (Process* node : cluster_.get_nodes()) node->set_wall_clock_error(error);
+  }
+
+  bool has_problem(std::string_view text) {
+    const ClusterStatus status = cluster_.run(
+        fetch_cluster_status(cluster_.get_transport(), cluster_.get_cluster_file()));
+    return std::ranges::any_of(status.problems, [text](const std::string& problem) {
+      return problem.find(text) != std::string::npos;
+    });
+  }
+
+  void expect_punctual_expiry() {
+    set_expiring("session", 3s);
+    world_.run_for(2900ms);
+    EXPECT_TRUE(has_key("session"));
+    world_.run_for(2100ms);
+    EXPECT_FALSE(has_key("session"));
+  }
+
+  void expect_unchanged_deadline() {
+    const Duration time_to_live = get_time_to_live("distant").value_or(0s);
+    EXPECT_NEAR(to_seconds(time_to_live), to_seconds(distant_deadline - world_.get_time()), 0.5);
+  }
+
+  Duration distant_deadline{};
+};
+
+TEST_F(ClockStep, ABriefForwardStepChangesNoDeadline) {
+  set_wall_clock_errors(kStep);
+  world_.run_for(3s);
+  EXPECT_TRUE(has_problem("+172800.0 s from the elapsed time"));
+  expect_punctual_expiry();
+  set_expiring("during", 4s);
+  set_wall_clock_errors(0s);
+  world_.run_for(6s);
+  EXPECT_FALSE(has_key("during"));
+  EXPECT_FALSE(has_problem("elapsed time"));
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, AKeyThatIsSetDuringABackwardStepKeepsItsTimeToLive) {
+  set_wall_clock_errors(-kStep);
+  world_.run_for(3s);
+  set_expiring("during", 10s);
+  set_wall_clock_errors(0s);
+  world_.run_for(9900ms);
+  EXPECT_TRUE(has_key("during"));
+  world_.run_for(2100ms);
+  EXPECT_FALSE(has_key("during"));
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, TheElapsedTimeOutlastsElectionsRestartsAndReboots) {
+  set_wall_clock_errors(kStep);
+  cluster_.find_role(RoleKind::controller).restart();
+  world_.run_for(5s);
+  for (Process* node : cluster_.get_nodes()) node->restart();
+  world_.run_for(5s);
+  for (Process* node : cluster_.find_roles(RoleKind::coordinator)) {
+    node->lose_power();
+    node->set_wall_clock_error(kStep);
+    node->restart();
+    world_.run_for(5s);
+  }
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, ALastingForwardStepIsAcceptedAndALaterOutageCounts) {
+  set_wall_clock_errors(kStep);
+  world_.run_for(kAcceptanceDelay);
+  EXPECT_FALSE(has_problem("elapsed time"));
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+
+  set_expiring("due", 1min);
+  for (Process* node : cluster_.get_nodes()) node->lose_power();
+  world_.run_for(2min);
+  set_wall_clock_errors(kStep);
+  for (Process* node : cluster_.get_nodes()) node->restart();
+  expect_punctual_expiry();
+  EXPECT_FALSE(has_key("due"));
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, TheReturnFromAnAcceptedStepChangesNoDeadline) {
+  for (const Duration error : {kStep, Duration()}) {
+    set_wall_clock_errors(error);
+    world_.run_for(kAcceptanceDelay);
+  }
+  EXPECT_FALSE(has_problem("elapsed time"));
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, ALastingBackwardStepIsAccepted) {
+  set_wall_clock_errors(-1h);
+  world_.run_for(kAcceptanceDelay);
+  EXPECT_FALSE(has_problem("elapsed time"));
+  expect_punctual_expiry();
+  EXPECT_TRUE(has_key("distant"));
+}
+
+TEST_F(ClockStep, AJumpOfAllBootClocksExpiresNothing) {
+  for (Process* node : cluster_.get_nodes()) node->advance_boot_clock(kStep);
+  world_.run_for(kAcceptanceDelay);
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, NoSingleBootClockHasAnEffect) {
+  for (Process* node : cluster_.find_roles(RoleKind::coordinator)) {
+    for (const Duration jump : {kStep, -kStep / 2}) {
+      node->advance_boot_clock(jump);
+      expect_punctual_expiry();
+    }
+  }
+  expect_unchanged_deadline();
+}
+
+using ExpiryAfterDiskRestore = ClockStep;
+
+TEST_F(ExpiryAfterDiskRestore, ItIsSuspendedAndNamedUntilAnOperatorResumesIt) {
+  set_expiring("due", 1min);
+  world_.run_for(40s);
+  const ProcessList nodes = cluster_.get_nodes();
+  for (Process* node : nodes) node->lose_power();
+  world_.run_for(2min);
+  for (Process* node : nodes) {
+    ASSERT_TRUE(cluster_.mark_restored(*node, 0xabc).is_ok());
+    node->restart();
+  }
+  world_.run_for(15s);
+  ASSERT_TRUE(accept_restore_plan(cluster_, nodes).is_ok());
+  cluster_.reopen_database();
+  world_.run_for(15s);
+  EXPECT_TRUE(has_key("due"));
+  EXPECT_TRUE(
+      has_problem("tenant 'default' expires until you run `cirruskv tenant resume-expiry`"));
+
+  ASSERT_EQ(run_to_outcome(BackupClient(cluster_.get_database()).resume_expiry("default")), "ok");
+  world_.run_for(3s);
+  EXPECT_FALSE(has_key("due"));
+  EXPECT_TRUE(has_key("distant"));
+  EXPECT_FALSE(has_problem("resume-expiry"));
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
