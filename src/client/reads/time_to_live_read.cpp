@@ -52,8 +52,10 @@ Task<Result<GetTimeToLiveReply>> read_stored_time_to_live(Attempt& attempt, Byte
   const Status prepared = co_await attempt.prepare_reads();
   CIRRUS_CO_RETURN_IF_ERROR(prepared);
   GetTimeToLiveRequest request{attempt.get_read_context(), std::move(key)};
-  co_return co_await attempt.get_context().storage.read_shard(*attempt.get_tenant(), {request.key},
-                                                              request);
+  const Result<GetTimeToLiveReply> reply = co_await attempt.get_context().storage.read_shard(
+      *attempt.get_tenant(), {request.key}, request);
+  if (!reply.is_ok()) co_return co_await attempt.translate_error(reply.get_error());
+  co_return reply;
 }
 
 }  // namespace
