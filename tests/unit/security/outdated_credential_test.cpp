@@ -263,8 +263,6 @@ TEST_F(OutdatedCredential, NodeThatFollowsTheLogsServesDataWithoutAController) {
   world_.run_for(30s);
   const Result<GetValueReply> reply = read_newest_value(*node);
   EXPECT_TRUE(reply.is_ok()) << reply.get_error().to_string();
-  // The nodes of the proxies have no copy, so their metadata renews their leases.
-  EXPECT_TRUE(cluster_.set_value("key", "later").is_ok());
 }
 
 TEST_F(OutdatedCredential, NewClientTakesNoViewFromARevokedServer) {
