@@ -135,6 +135,29 @@ groups:
         annotations:
           summary: The backup has no open window. `cirruskv backup status` shows its snapshot pass.
 
+      - alert: CirrusKVBackupFailing
+        # A failing retention or later snapshot pass causes no lag.
+        expr: max(cirruskv_backup_failing) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The backup reports an error. `cirruskv backup status` shows it.
+
+      - alert: CirrusKVBackupSuspended
+        expr: max(cirruskv_backup_suspended) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The backup writes nothing until it is started again. `cirruskv status` shows why.
+
+      - alert: CirrusKVBackupStopped
+        # Only a cluster that has had a backup is expected to have one.
+        expr: count(present_over_time(cirruskv_backup_window_open[30d])) unless count(cirruskv_backup_window_open)
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The backup has stopped. Run `cirruskv backup start`.
+
       - alert: CirrusKVCredentialExpiresSoon
         expr: cirruskv_node_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

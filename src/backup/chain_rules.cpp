@@ -1,5 +1,7 @@
 #include "backup/chain_rules.h"
 
+#include "backup/lost_spans.h"
+
 namespace cirrus::backup {
 namespace {
 
@@ -88,7 +90,7 @@ void add_time_sample(Manifest& manifest, TimeSample sample) {
 bool is_pass_due(const Manifest& manifest, Duration min_interval, Duration max_interval) {
   const ChainState& state = manifest.state;
   if (state.running_pass.has_value()) return false;
-  if (!state.completed_pass.has_value()) return true;
+  if (!state.completed_pass.has_value() || find_open_span(state) != nullptr) return true;
   const Duration age = manifest.get_end_time() - state.completed_pass->end.time;
   return age >= max_interval ||
          (age >= min_interval && state.bytes_since_pass >= state.completed_pass->byte_count);
@@ -138,6 +140,7 @@ void finish_manifest(Manifest& manifest) {
                              manifest.time_samples.back(), state.running_pass->byte_count};
     if (!state.completed_pass.has_value()) state.windows.push_back({pass});
     state.completed_pass = pass;
+    for (LostSpan& span : state.lost_spans) span.next_pass = span.next_pass.value_or(pass);
     state.running_pass.reset();
   }
   if (!state.completed_pass.has_value()) return;
@@ -155,12 +158,14 @@ void shorten_windows(ChainState& state, const CompletedPass& first_pass) {
   CIRRUS_ASSERT(!state.windows.empty(), "retention has removed the last window");
   CompletedPass& current = state.windows.front().first_pass;
   if (current.last_sequence < first_pass.last_sequence) current = first_pass;
+  std::erase_if(state.lost_spans, [&](const LostSpan& span) {
+    return span.next_pass.has_value() && span.next_pass->last_sequence <= current.last_sequence;
+  });
 }
 
-SequenceNumber find_first_needed_sequence(const Manifest& manifest) {
-  const ChainState& state = manifest.state;
+SequenceNumber find_first_needed_sequence(SequenceNumber sequence, const ChainState& state) {
   if (!state.windows.empty()) return state.windows.front().first_pass.first_sequence;
-  return state.running_pass.has_value() ? state.running_pass->first_sequence : manifest.sequence;
+  return state.running_pass.has_value() ? state.running_pass->first_sequence : sequence;
 }
 
 }  // namespace cirrus::backup

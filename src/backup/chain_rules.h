@@ -27,6 +27,7 @@ Version choose_end_version(Version begin_version, Version committed_version,
 void add_time_sample(Manifest& manifest, TimeSample sample);
 
 // A pass is due after `max_interval`, or after `min_interval` once the mutations exceed its size.
+// After a gap or the loss of an object, it is due at once.
 bool is_pass_due(const Manifest& manifest, Duration min_interval, Duration max_interval);
 
 // Returns the range of each task of a pass.
@@ -45,7 +46,8 @@ void finish_manifest(Manifest& manifest);
 // Removes the versions before the end of `first_pass` from the windows.
 void shorten_windows(ChainState& state, const CompletedPass& first_pass);
 
-// Neither a window nor the running pass needs an earlier manifest, or its objects.
-SequenceNumber find_first_needed_sequence(const Manifest& manifest);
+// Neither a window nor the running pass needs an earlier manifest, or its objects. `state` is that
+// of manifest `sequence`.
+SequenceNumber find_first_needed_sequence(SequenceNumber sequence, const ChainState& state);
 
 }  // namespace cirrus::backup

@@ -114,8 +114,8 @@ Task<Result<DataObject>> DataObjectBuilder::write_object(const Repository& repos
       [encoded, key = repository.get_backup_key(), content = std::exchange(content_, {}),
        blocks = std::exchange(blocks_, {})] { encode_object(key, content, blocks, *encoded); };
   co_await runtime.run_in_worker(std::move(encode));
-  const Status status = co_await repository.get_store().create_object(encoded->object.name,
-                                                                      std::move(encoded->content));
+  const Status status =
+      co_await repository.create_object(encoded->object.name, std::move(encoded->content));
   // The name is random, so an existing object is that of an earlier attempt.
   if (!status.has_error(ErrorCode::object_exists)) CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return std::move(encoded->object);

@@ -1,20 +1,30 @@
 #include "backup/export_writer.h"
 
 #include "backup/chain_rules.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::backup {
+namespace {
+
+Task<Status> check_stored_manifest(const Repository& repository, SequenceNumber sequence) {
+  const Result<Manifest> manifest = co_await repository.read_manifest(sequence);
+  CIRRUS_CO_RETURN_IF_ERROR(manifest);
+  co_return co_await repository.check_objects(*manifest);
+}
+
+}  // namespace
 
 TimeSample ExportWriter::make_time_sample(Version version) const {
   return {repository_.get_runtime().read_wall_clock() - wall_offset_, version, wall_offset_};
 }
 
 Task<Status> ExportWriter::write_step(TenantCopyStep step) {
-  if (!manifest_.has_value()) {
+  if (!std::exchange(has_begun_pass_, true)) {
     tenant_ = step.cursor.tenant.value_or(tenant_);
-    Result<Manifest> first = co_await write_first_manifest(step.cursor);
+    const Status first = co_await write_first_manifest(step.cursor);
     CIRRUS_CO_RETURN_IF_ERROR(first);
-    manifest_ = *std::move(first);
   }
+  CIRRUS_ASSERT(manifest_.has_value());
   Manifest manifest = continue_chain(*manifest_);
   manifest.end_version = step.cursor.version;
   manifest.history = step.cursor.history;
@@ -23,19 +33,42 @@ Task<Status> ExportWriter::write_step(TenantCopyStep step) {
     tenant_ = *step.cursor.tenant;
     manifest.catalog_changes.push_back({.version = manifest.end_version, .tenant = tenant_});
   }
-  Status status = co_await write_mutations(step.mutations, manifest);
-  if (status.is_ok()) status = co_await write_page(step, manifest);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
+  std::vector<Task<Status>> writes;
+  writes.push_back(write_mutations(step.mutations, manifest));
+  writes.push_back(write_page(step, manifest));
+  writes.push_back(repository_.check_identity());
+  const std::vector<Status> statuses = co_await run_all(std::move(writes));
+  for (const Status& status : statuses) CIRRUS_CO_RETURN_IF_ERROR(status);
   finish_manifest(manifest);
-  manifest_ = manifest;
-  co_return co_await commit_manifest(std::move(manifest));
+  if (manifest.state.running_pass.has_value()) co_return co_await commit_manifest(manifest);
+  Status status = co_await check_pass(manifest);
+  if (status.is_ok()) status = co_await commit_manifest(manifest);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await repository_.mark_export_complete(manifest.sequence);
 }
 
-Task<Result<Manifest>> ExportWriter::write_first_manifest(const TenantCopyCursor& cursor) {
-  const Result<std::optional<Manifest>> previous = co_await repository_.read_newest_manifest();
-  CIRRUS_CO_RETURN_IF_ERROR(previous);
+// Checks that the store still has all that the pass has written.
+Task<Status> ExportWriter::check_pass(const Manifest& last_manifest) const {
+  constexpr size_t kConcurrentCheckCount = 16;
+  SequenceNumber sequence = last_manifest.state.windows.back().first_pass.first_sequence;
+  while (sequence < last_manifest.sequence) {
+    std::vector<Task<Status>> checks;
+    while (sequence < last_manifest.sequence && checks.size() < kConcurrentCheckCount) {
+      checks.push_back(check_stored_manifest(repository_, sequence++));
+    }
+    const std::vector<Status> statuses = co_await run_all(std::move(checks));
+    for (const Status& status : statuses) CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return co_await repository_.check_objects(last_manifest);
+}
+
+Task<Status> ExportWriter::write_first_manifest(const TenantCopyCursor& cursor) {
+  const Result<ChainEnd> end = co_await repository_.find_chain_end();
+  CIRRUS_CO_RETURN_IF_ERROR(end);
+  manifest_ = end->manifest;
   Manifest manifest =
-      restart_chain(*previous, cursor.version, make_time_sample(cursor.version), {});
+      restart_chain(manifest_, cursor.version, make_time_sample(cursor.version), {});
+  manifest.sequence = end->next_sequence;
   manifest.history = cursor.history;
   DataObjectBuilder builder;
   builder.add_block(kNoTenant, serialize(Catalog{cursor.version, {tenant_}}));
@@ -43,9 +76,7 @@ Task<Result<Manifest>> ExportWriter::write_first_manifest(const TenantCopyCursor
       co_await builder.write_object(repository_, manifest.sequence, "catalog");
   CIRRUS_CO_RETURN_IF_ERROR(catalog);
   begin_pass(manifest, {{Bytes(), Bytes(kAbsoluteKeyEnd)}}, *std::move(catalog), cursor.version);
-  const Status status = co_await commit_manifest(manifest);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return manifest;
+  co_return co_await commit_manifest(std::move(manifest));
 }
 
 // No restore ends within a step, so all its mutations get the step's version.
@@ -82,7 +113,8 @@ Task<Status> ExportWriter::write_page(const TenantCopyStep& step, Manifest& mani
 }
 
 Task<Status> ExportWriter::commit_manifest(Manifest manifest) {
-  const Status status = co_await repository_.write_manifest(manifest);
+  const Status status = co_await repository_.create_manifest(manifest);
+  manifest_ = manifest;
   if (!status.has_error(ErrorCode::object_exists)) co_return status;
   // The manifest may be that of an earlier attempt, whose reply was lost.
   const Result<Manifest> stored = co_await repository_.read_manifest(manifest.sequence);

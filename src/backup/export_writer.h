@@ -25,16 +25,19 @@ class ExportWriter {
 
  private:
   TimeSample make_time_sample(Version version) const;
-  Task<Result<Manifest>> write_first_manifest(const TenantCopyCursor& cursor);
+  Task<Status> write_first_manifest(const TenantCopyCursor& cursor);
   Task<Status> write_mutations(const MutationList& mutations, Manifest& manifest);
   Task<Status> write_page(const TenantCopyStep& step, Manifest& manifest);
+  Task<Status> check_pass(const Manifest& last_manifest) const;
+  // Makes `manifest` the current one.
   Task<Status> commit_manifest(Manifest manifest);
 
   const Repository& repository_;
   CatalogTenant tenant_;  // At the version of the last step.
   Duration wall_offset_;
   uint64_t& written_bytes_;
-  std::optional<Manifest> manifest_;
+  std::optional<Manifest> manifest_;  // The newest in the store.
+  bool has_begun_pass_ = false;
   Bytes next_key_;  // Absolute. The pages so far end here.
 };
 

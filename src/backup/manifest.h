@@ -91,6 +91,18 @@ struct Window {
   }
 };
 
+// The store has lost some of these manifests, or of their objects. No version after `previous_end`
+// and before the end of `next_pass` is listed as restorable.
+struct LostSpan {
+  SequenceNumber first_sequence = 0;
+  SequenceNumber last_sequence = 0;
+  TimeSample previous_end;  // Of the manifest before the span, if a window needs that one.
+  std::string cause;
+  std::optional<CompletedPass> next_pass;  // It began after the span.
+  CIRRUS_FIELDS((1, first_sequence), (2, last_sequence), (3, previous_end), (4, cause),
+                (5, next_pass));
+};
+
 struct MovingRange {
   KeyRange range;
   TeamId destination = kNoTeam;
@@ -118,9 +130,13 @@ struct ChainState {
   Duration time_shift{};
   // The last distinct values of TimeSample::wall_offset before the current one, oldest first.
   std::vector<Duration> earlier_wall_offsets;
+  std::vector<LostSpan> lost_spans;  // By their first sequence numbers.
+  // Of the writer's BackupConfiguration; zero for an export, and in version 0.4.0.
+  uint64_t run_id = 0;
+  Duration retention{};
   CIRRUS_FIELDS((1, windows), (2, completed_pass), (3, running_pass), (4, bytes_since_pass),
-                (5, oldest_sequence), (6, announced_first_pass), (80, time_shift),
-                (81, earlier_wall_offsets));
+                (5, oldest_sequence), (6, announced_first_pass), (7, lost_spans), (8, run_id),
+                (9, retention), (80, time_shift), (81, earlier_wall_offsets));
 };
 
 // It has every committed mutation and change of tenants in (begin_version, end_version], once. The
@@ -148,6 +164,14 @@ struct Manifest {
 
   UnixTime get_end_time() const { return time_samples.back().time; }
 };
+
+inline std::vector<const DataObject*> list_data_objects(const Manifest& manifest) {
+  std::vector<const DataObject*> objects;
+  if (manifest.catalog.has_value()) objects.push_back(&*manifest.catalog);
+  for (const PageObject& pages : manifest.page_objects) objects.push_back(&pages.object);
+  for (const DataObject& object : manifest.mutation_objects) objects.push_back(&object);
+  return objects;
+}
 
 // Fails if the two are from different chains, as after a merge of two copies of a directory.
 inline Status check_succession(const Manifest& previous, const Manifest& manifest) {

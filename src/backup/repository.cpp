@@ -3,12 +3,15 @@
 #include "backup/block_codec.h"
 #include "backup/encryption_key.h"
 #include "base/checksum.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::backup {
 namespace {
 
 constexpr const char* kIdentityName = "identity";
 constexpr const char* kManifestPrefix = "manifests/";
+constexpr const char* kExportPrefix = "exports/";
+constexpr size_t kListedSequenceCount = 64;
 constexpr size_t kMaxRecordBytes = 256 * kMebibyte;
 constexpr size_t kSaltBytes = 2 * sizeof(uint64_t);
 
@@ -21,11 +24,12 @@ std::string format_sequence(SequenceNumber sequence) {
   return fmt::format("{:013x}/{:03x}", sequence >> 12, sequence & 0xfff);
 }
 
-std::optional<SequenceNumber> parse_manifest_name(const std::string& name) {
-  std::string digits = name.substr(std::string_view(kManifestPrefix).size());
+// `text` is the part of a name after its prefix.
+std::optional<SequenceNumber> parse_inverted_sequence(const std::string& text) {
+  std::string digits = text;
   std::erase(digits, '/');
-  const SequenceNumber sequence = ~std::strtoull(digits.c_str(), nullptr, 16);
-  return make_manifest_name(sequence) == name ? std::optional(sequence) : std::nullopt;
+  const SequenceNumber inverted = std::strtoull(digits.c_str(), nullptr, 16);
+  return format_sequence(inverted) == text ? std::optional(~inverted) : std::nullopt;
 }
 
 // Layout: checksum (8 bytes, seeded with the format version), format version (4 bytes), payload.
@@ -85,6 +89,12 @@ Status check_owner(const StoreOwner& actual, const StoreOwner& expected, std::st
                                           : fmt::format("tenant {:016x}", actual.exported_tenant));
 }
 
+Error make_foreign_store_error(std::string_view url, uint64_t actual_id, uint64_t expected_id) {
+  return make_error(ErrorCode::backup_not_found,
+                    "{} holds backup {:016x} instead of backup {:016x}", url, actual_id,
+                    expected_id);
+}
+
 }  // namespace
 
 std::string make_manifest_name(SequenceNumber sequence) {
@@ -119,9 +129,9 @@ Result<Repository> Repository::open_store(Runtime& runtime, const ObjectStoreLoc
   return repository;
 }
 
-Task<Status> Repository::read_identity() {
+Task<Result<StoreIdentity>> Repository::fetch_identity() const {
   const Result<Bytes> content = co_await store_->read_object(kIdentityName, 0, kMaxRecordBytes);
-  const Result<StoreIdentity> identity = decode_identity(content);
+  Result<StoreIdentity> identity = decode_identity(content);
   if (identity.has_error(ErrorCode::file_not_found)) {
     co_return make_error(ErrorCode::backup_not_found,
                          "{} holds no backup, because its object '{}' is missing; check the URL, "
@@ -130,9 +140,22 @@ Task<Status> Repository::read_identity() {
   }
   if (!identity.is_ok())
     co_return describe_object_error(*store_, kIdentityName, identity.get_error());
+  co_return identity;
+}
+
+Task<Status> Repository::read_identity() {
+  const Result<StoreIdentity> identity = co_await fetch_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(identity);
   identity_ = *identity;
   destination_.store_id = identity_.store_id;
   co_return Status();
+}
+
+Task<Status> Repository::check_identity() const {
+  const Result<StoreIdentity> identity = co_await fetch_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(identity);
+  if (identity->store_id == identity_.store_id) co_return Status();
+  co_return make_foreign_store_error(store_->get_url(), identity->store_id, identity_.store_id);
 }
 
 Task<Status> Repository::create_identity() const {
@@ -167,9 +190,8 @@ Task<Result<Repository>> Repository::open_destination(Runtime& runtime,
   const StoreIdentity& identity = repository->identity_;
   if (identity.store_id != destination.store_id ||
       identity.key_check != derive_key_check(destination.backup_key)) {
-    co_return make_error(ErrorCode::backup_not_found,
-                         "{} holds backup {:016x} instead of backup {:016x}",
-                         destination.location.url, identity.store_id, destination.store_id);
+    co_return make_foreign_store_error(destination.location.url, identity.store_id,
+                                       destination.store_id);
   }
   repository->destination_ = std::move(destination);
   co_return repository;
@@ -180,7 +202,7 @@ Task<Result<Repository>> Repository::open_or_create(Runtime& runtime, StoreAcces
   Result<Repository> repository = open_store(runtime, access.location, kOpeningRetryTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
   // A new identity would hide that the manifests have lost theirs.
-  const auto manifest_names = co_await repository->store_->list_objects(kManifestPrefix, 1);
+  const auto manifest_names = co_await repository->store_->list_objects(kManifestPrefix, "", 1);
   CIRRUS_CO_RETURN_IF_ERROR(manifest_names);
   repository->store_->set_retry_timeout(kCommandRetryTimeout);
   if (manifest_names->empty()) {
@@ -193,18 +215,96 @@ Task<Result<Repository>> Repository::open_or_create(Runtime& runtime, StoreAcces
   repository = co_await open_existing(runtime, access);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
   CIRRUS_CO_RETURN_IF_ERROR(check_owner(repository->identity_.owner, owner, access.location.url));
+  const Status status = co_await repository->check_conditional_writes();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return repository;
+}
 
-  // Only the failure of a second creation fences a replaced manager.
-  const Status second_creation = co_await repository->create_identity();
-  if (second_creation.has_error(ErrorCode::object_exists)) co_return repository;
-  CIRRUS_CO_RETURN_IF_ERROR(second_creation);
+// Only the failure of a second creation fences a replaced manager. A full store must stay usable,
+// so that a shorter retention can shrink it.
+Task<Status> Repository::check_conditional_writes() const {
+  const Status status = co_await create_identity();
+  if (status.has_error(ErrorCode::object_exists) || status.has_error(ErrorCode::disk_full)) {
+    co_return Status();
+  }
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return make_error(
       ErrorCode::unsupported_operation,
       "{} overwrites objects despite `If-None-Match: *`; use a server with conditional writes",
-      access.location.url);
+      store_->get_url());
 }
 
-Task<Status> Repository::write_manifest(Manifest manifest) const {
+Task<Status> Repository::check_object(const DataObject& object) const {
+  const Result<Bytes> last_byte = co_await store_->read_object(object.name, object.size - 1, 1);
+  if (!last_byte.is_ok()) {
+    co_return describe_object_error(*store_, object.name, last_byte.get_error());
+  }
+  if (!last_byte->empty()) co_return Status();
+  co_return describe_object_error(
+      *store_, object.name,
+      make_error(ErrorCode::data_corrupt, "it has fewer than {} bytes", object.size));
+}
+
+Task<Status> Repository::check_objects(const Manifest& manifest) const {
+  std::vector<Task<Status>> checks;
+  for (const DataObject* object : list_data_objects(manifest)) {
+    checks.push_back(check_object(*object));
+  }
+  const std::vector<Status> statuses = co_await run_all(std::move(checks));
+  for (const Status& status : statuses) CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+Task<Status> Repository::check_previous_manifest(SequenceNumber sequence,
+                                                 const std::optional<Manifest>& previous) const {
+  if (!previous.has_value()) {
+    const auto sequences = co_await list_sequences(kManifestPrefix);
+    CIRRUS_CO_RETURN_IF_ERROR(sequences);
+    if (sequences->empty() || sequences->front() < sequence) co_return Status();
+    co_return make_error(ErrorCode::object_exists, "{} has manifest {}", store_->get_url(),
+                         sequences->front());
+  }
+  Result<Manifest> stored = co_await read_manifest(previous->sequence);
+  CIRRUS_CO_RETURN_IF_ERROR(stored);
+  stored->store_id = previous->store_id;
+  if (serialize(*stored) == serialize(*previous)) co_return Status();
+  co_return make_error(ErrorCode::object_exists, "another writer has replaced manifest {} of {}",
+                       previous->sequence, store_->get_url());
+}
+
+Task<Status> Repository::create_object(std::string name, Bytes content) const {
+  // An export checks beside its writes instead, which saves a round trip in each of its steps.
+  if (identity_.owner.exported_tenant == kNoTenant) {
+    const Status status = co_await check_identity();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return co_await store_->create_object(std::move(name), std::move(content));
+}
+
+Task<Status> Repository::mark_export_complete(SequenceNumber sequence) const {
+  const Status status = co_await create_object(kExportPrefix + format_sequence(~sequence), {});
+  if (!status.has_error(ErrorCode::object_exists)) CIRRUS_CO_RETURN_IF_ERROR(status);
+  // No later manifest checks this one.
+  co_return (co_await read_manifest(sequence)).to_status();
+}
+
+Task<Status> Repository::write_manifest(Manifest manifest,
+                                        const std::optional<Manifest>& previous) const {
+  // This check comes first, because the directory below a mount point may have `previous` too.
+  Status status = co_await check_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  std::vector<Task<Status>> checks;
+  checks.push_back(check_previous_manifest(manifest.sequence, previous));
+  checks.push_back(check_objects(manifest));
+  const std::vector<Status> results = co_await run_all(std::move(checks));
+  for (const Status& result : results) CIRRUS_CO_RETURN_IF_ERROR(result);
+  status = co_await create_manifest(std::move(manifest));
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  // A mount may have vanished since the first check.
+  co_return co_await check_identity();
+}
+
+Task<Status> Repository::create_manifest(Manifest manifest) const {
   CIRRUS_ASSERT(manifest.begin_version <= manifest.end_version && !manifest.time_samples.empty());
   manifest.store_id = identity_.store_id;
   std::string name = make_manifest_name(manifest.sequence);
@@ -231,21 +331,58 @@ Task<Result<Manifest>> Repository::read_manifest(SequenceNumber sequence) const 
   co_return manifest;
 }
 
-Task<Result<std::optional<Manifest>>> Repository::read_newest_manifest() const {
-  // A few names may be those of other programs' files.
-  constexpr size_t kListedNameCount = 16;
-  const auto names = co_await store_->list_objects(kManifestPrefix, kListedNameCount);
+Task<Result<std::vector<SequenceNumber>>> Repository::list_sequences(std::string prefix) const {
+  const auto names = co_await store_->list_objects(prefix, "", kListedSequenceCount);
   CIRRUS_CO_RETURN_IF_ERROR(names);
+  std::vector<SequenceNumber> sequences;
   for (const std::string& name : *names) {
-    const std::optional<SequenceNumber> sequence = parse_manifest_name(name);
-    if (!sequence.has_value()) continue;
-    Result<Manifest> manifest = co_await read_manifest(*sequence);
-    CIRRUS_CO_RETURN_IF_ERROR(manifest);
-    co_return *std::move(manifest);
+    // A few names may be those of other programs' files.
+    const auto sequence = parse_inverted_sequence(name.substr(prefix.size()));
+    if (sequence.has_value()) sequences.push_back(*sequence);
   }
-  if (names->size() < kListedNameCount) co_return std::nullopt;
+  if (!sequences.empty() || names->size() < kListedSequenceCount) co_return sequences;
   co_return make_error(ErrorCode::data_corrupt, "{}/{} is not a manifest; remove it",
                        store_->get_url(), escape_bytes(names->front()));
+}
+
+Task<Result<ChainEnd>> Repository::find_chain_end() const {
+  std::vector<SequenceNumber> completions;
+  if (identity_.owner.exported_tenant != kNoTenant) {
+    const auto listed = co_await list_sequences(kExportPrefix);
+    CIRRUS_CO_RETURN_IF_ERROR(listed);
+    completions = *listed;
+  }
+  Result<std::vector<SequenceNumber>> sequences = co_await list_sequences(kManifestPrefix);
+  CIRRUS_CO_RETURN_IF_ERROR(sequences);
+  if (!completions.empty() && (sequences->empty() || completions.front() > sequences->front())) {
+    sequences->insert(sequences->begin(), completions.front());
+  }
+
+  ChainEnd end{.next_sequence = sequences->empty() ? 0 : sequences->front() + 1};
+  for (const SequenceNumber sequence : *sequences) {
+    Result<Manifest> manifest = co_await read_manifest(sequence);
+    if (manifest.is_ok()) {
+      end.manifest = *std::move(manifest);
+      break;
+    }
+    if (!is_damage(manifest.get_error())) co_return manifest.get_error();
+    end.errors.push_back(manifest.get_error());
+  }
+  // The names may be those of the directory below a mount point, or of another store.
+  const Status status = co_await check_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  // Only a readable manifest has the windows, which a new chain would abandon to retention.
+  if (!end.manifest.has_value() && end.errors.size() > kListedSequenceCount / 2) {
+    co_return end.errors.front();
+  }
+  co_return end;
+}
+
+Task<Result<std::optional<Manifest>>> Repository::read_newest_manifest() const {
+  Result<ChainEnd> end = co_await find_chain_end();
+  CIRRUS_CO_RETURN_IF_ERROR(end);
+  if (!end->errors.empty()) co_return end->errors.front();
+  co_return std::move(end->manifest);
 }
 
 Task<Result<Manifest>> Repository::find_manifest(

@@ -5,6 +5,7 @@
 //   identity                                  StoreIdentity
 //   manifests/<inverted sequence number>      Manifest; a listing begins with the newest
 //   data/<sequence number>-<kind>-<random>    pages, mutations or a catalog
+//   exports/<inverted sequence number>        empty; that manifest has completed an export
 //
 // A sequence number has 16 hexadecimal digits, with a '/' before the last three.
 
@@ -48,8 +49,18 @@ std::string draw_data_name(SequenceNumber sequence, std::string_view kind, Rando
 // False for the files of other programs.
 bool is_data_name(std::string_view name);
 
+// Where the manifests of a store end.
+struct ChainEnd {
+  std::optional<Manifest> manifest;  // The newest readable one.
+  SequenceNumber next_sequence = 0;
+  std::vector<Error> errors;  // Of the later manifests, which are damaged or missing.
+};
+
 // Reads and writes the identity and the manifests. A read fails with file_not_found, data_corrupt
 // or unsupported_format, and names the object. A copy shares the store.
+//
+// Invariant: a backup creates an object only after it has found its identity in the store again,
+// and a manifest only after it has also found the previous manifest and the objects that it lists.
 class Repository {
  public:
   // Fails with backup_not_found unless the store has an identity, and with wrong_key.
@@ -70,9 +81,27 @@ class Repository {
   const BackupDestination& get_destination() const { return destination_; }
   const Bytes& get_backup_key() const { return destination_.backup_key; }
 
-  // Fails with object_exists if another writer, or an earlier attempt, was first.
-  Task<Status> write_manifest(Manifest manifest) const;
+  // Fails with backup_not_found if the store has lost its identity, or has another one.
+  Task<Status> check_identity() const;
+  // Fails if the store refuses writes, unless it is only full, and with unsupported_operation if it
+  // overwrites objects.
+  Task<Status> check_conditional_writes() const;
+  // Checks that the data objects of `manifest` exist and have their sizes.
+  Task<Status> check_objects(const Manifest& manifest) const;
+
+  Task<Status> create_object(std::string name, Bytes content) const;
+
+  // `previous` is the manifest that `manifest` continues. Fails with object_exists if another
+  // writer, or an earlier attempt, was first.
+  Task<Status> write_manifest(Manifest manifest, const std::optional<Manifest>& previous) const;
+  // The same without the checks, for an export, which checks its whole pass at the end.
+  Task<Status> create_manifest(Manifest manifest) const;
+  // Records that manifest `sequence` has completed an export, so that its loss is an error.
+  Task<Status> mark_export_complete(SequenceNumber sequence) const;
+
   Task<Result<Manifest>> read_manifest(SequenceNumber sequence) const;
+  Task<Result<ChainEnd>> find_chain_end() const;
+  // Fails if that manifest is damaged.
   Task<Result<std::optional<Manifest>>> read_newest_manifest() const;
 
   // Returns the first manifest of `window` that satisfies `is_reached`, which must be monotonic and
@@ -87,7 +116,13 @@ class Repository {
   static Result<Repository> open_store(Runtime& runtime, const ObjectStoreLocation& location,
                                        Duration retry_timeout);
 
+  Task<Result<StoreIdentity>> fetch_identity() const;
   Task<Status> read_identity();
+  Task<Status> check_object(const DataObject& object) const;
+  Task<Status> check_previous_manifest(SequenceNumber sequence,
+                                       const std::optional<Manifest>& previous) const;
+  // Returns the highest sequence numbers in the names with `prefix`, in descending order.
+  Task<Result<std::vector<SequenceNumber>>> list_sequences(std::string prefix) const;
   Task<Status> create_identity() const;
   Status adopt_user_key(BytesView user_key);
 

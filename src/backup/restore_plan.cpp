@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "backup/lost_spans.h"
 #include "backup/manifest_scanner.h"
 #include "backup/time_format.h"
 
@@ -128,7 +129,12 @@ Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoin
                          "the first snapshot pass is not complete; check `cirruskv backup status`, "
                          "or repeat the export");
   }
-  Result<WindowVersion> selection = find_window((*newest)->state.windows, point.version);
+  // A moment that needs a lost object is tried only on request, because the object may be back.
+  std::vector<Window> windows = list_restorable_windows((*newest)->state);
+  if (windows.empty() || !find_window(windows, point.version).is_ok()) {
+    windows = (*newest)->state.windows;
+  }
+  Result<WindowVersion> selection = find_window(windows, point.version);
   if (point.time.has_value()) selection = co_await resolve_time(repository, **newest, *point.time);
   CIRRUS_CO_RETURN_IF_ERROR(selection);
   const Version version = selection->version;

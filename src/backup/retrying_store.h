@@ -11,7 +11,8 @@ namespace cirrus::backup {
 // backoff. A repeated creation fails with object_exists if an earlier attempt has taken effect.
 class RetryingStore final : public ObjectStore {
  public:
-  // No attempt begins later than `retry_timeout` after the first.
+  // Only the second attempt begins later than `retry_timeout` after the first, which may have
+  // stalled for that long.
   RetryingStore(Runtime& runtime, std::shared_ptr<ObjectStore> store, Duration retry_timeout)
       : runtime_(runtime), store_(std::move(store)), retry_timeout_(retry_timeout) {}
 
@@ -28,10 +29,11 @@ class RetryingStore final : public ObjectStore {
         [this, name, offset, size] { return store_->read_object(name, offset, size); });
   }
 
-  Task<Result<std::vector<std::string>>> list_objects(std::string prefix,
+  Task<Result<std::vector<std::string>>> list_objects(std::string prefix, std::string start_after,
                                                       size_t max_count) override {
-    return run_attempts(
-        [this, prefix, max_count] { return store_->list_objects(prefix, max_count); });
+    return run_attempts([this, prefix, start_after, max_count] {
+      return store_->list_objects(prefix, start_after, max_count);
+    });
   }
 
   Task<Status> delete_object(std::string name) override {
@@ -53,7 +55,7 @@ class RetryingStore final : public ObjectStore {
         co_return result;
       const Duration delay =
           draw_backoff(runtime_.get_random(), failure_count, kMinRetryDelay, kMaxRetryDelay);
-      if (runtime_.get_time() + delay > deadline) co_return result;
+      if (failure_count > 0 && runtime_.get_time() + delay > deadline) co_return result;
       CIRRUS_PROBE("an operation of an object store is repeated");
       co_await sleep_for(delay);
     }

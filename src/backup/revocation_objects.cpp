@@ -46,8 +46,8 @@ Task<Result<RevokedIds>> read_object(const Repository& repository, std::string n
 }
 
 Task<Result<std::vector<Result<RevokedIds>>>> read_all_objects(const Repository& repository) {
-  Result<std::vector<std::string>> names =
-      co_await repository.get_store().list_objects(std::string(kRevocationPrefix), kMaxObjectCount);
+  Result<std::vector<std::string>> names = co_await repository.get_store().list_objects(
+      std::string(kRevocationPrefix), "", kMaxObjectCount);
   CIRRUS_CO_RETURN_IF_ERROR(names);
   std::erase_if(*names, [](const std::string& name) { return !is_revocation_name(name); });
   std::vector<Result<RevokedIds>> objects;
@@ -104,8 +104,8 @@ Task<Status> RevocationWriter::write_ids(const Repository& repository, std::vect
   }
   const Bytes block =
       BlockCodec(repository.get_backup_key(), name).encode_block(serialize(RevokedIds{ids}), 0);
-  const Status status = co_await repository.get_store().create_object(
-      name, encode_big_endian(compute_checksum(block)) + block);
+  const Status status =
+      co_await repository.create_object(name, encode_big_endian(compute_checksum(block)) + block);
   // Only a repetition of this request can have used the name.
   if (!status.has_error(ErrorCode::object_exists)) CIRRUS_CO_RETURN_IF_ERROR(status);
   stored_ids_->insert(ids.begin(), ids.end());

@@ -1,5 +1,6 @@
 #include "backup/verification.h"
 
+#include "backup/lost_spans.h"
 #include "backup/manifest_scanner.h"
 #include "backup/revocation_objects.h"
 
@@ -17,14 +18,6 @@ Task<Status> verify_object(const Repository& repository, const DataObject& objec
   co_return Status();
 }
 
-std::vector<const DataObject*> list_objects(const Manifest& manifest) {
-  std::vector<const DataObject*> objects;
-  if (manifest.catalog.has_value()) objects.push_back(&*manifest.catalog);
-  for (const PageObject& pages : manifest.page_objects) objects.push_back(&pages.object);
-  for (const DataObject& object : manifest.mutation_objects) objects.push_back(&object);
-  return objects;
-}
-
 // Checks the relations between consecutive readable manifests.
 class ChainCheck {
  public:
@@ -40,6 +33,11 @@ class ChainCheck {
     if (manifest.state.running_pass.has_value()) return {};
     const RangeMap<bool> copied_ranges = *std::move(copied_ranges_);
     copied_ranges_.reset();
+    // The pass may have been abandoned.
+    if (manifest.state.completed_pass.value_or(CompletedPass()).last_sequence !=
+        manifest.sequence) {
+      return {};
+    }
     for (const auto entry : copied_ranges) {
       if (entry.value) continue;
       return make_error(ErrorCode::data_corrupt, "the pass that ends with manifest {} lacks {}",
@@ -68,7 +66,7 @@ class Verification {
       std::vector<Status> results{manifest.to_status()};
       if (manifest.is_ok()) {
         results.push_back(chain.check_manifest(*manifest));
-        for (const DataObject* object : list_objects(*manifest)) {
+        for (const DataObject* object : list_data_objects(*manifest)) {
           results.push_back(co_await verify_object(repository_, *object));
           ++report_.object_count;
           report_.byte_count += object->size;
@@ -90,9 +88,9 @@ class Verification {
   Task<Status> record_error(SequenceNumber sequence, Error error) {
     if (!is_damage(error)) co_return error;
     if (sequence >= first_needed_sequence_) {
-      const Result<std::optional<Manifest>> newest = co_await repository_.read_newest_manifest();
-      CIRRUS_CO_RETURN_IF_ERROR(newest);
-      const std::vector<Window> windows = newest->value_or(Manifest{}).state.windows;
+      const Result<ChainEnd> end = co_await repository_.find_chain_end();
+      CIRRUS_CO_RETURN_IF_ERROR(end);
+      const std::vector<Window> windows = end->manifest.value_or(Manifest{}).state.windows;
       if (!windows.empty()) first_needed_sequence_ = windows.front().first_pass.first_sequence;
     }
     if (sequence < first_needed_sequence_) co_return Status();
@@ -111,9 +109,6 @@ class Verification {
 
 Task<Status> verify_backup(const Repository& repository, VerificationReport& report,
                            std::function<void(const Error&)> report_problem) {
-  const Result<std::optional<Manifest>> newest = co_await repository.read_newest_manifest();
-  CIRRUS_CO_RETURN_IF_ERROR(newest);
-  const std::vector<Window> windows = newest->value_or(Manifest{}).state.windows;
   const Result<std::vector<uint64_t>> revoked_ids = co_await read_revocations(repository);
   if (revoked_ids.has_error(ErrorCode::data_corrupt)) {
     ++report.problem_count;
@@ -121,9 +116,17 @@ Task<Status> verify_backup(const Repository& repository, VerificationReport& rep
   } else {
     CIRRUS_CO_RETURN_IF_ERROR(revoked_ids);
   }
-  Verification verification(repository, report, std::move(report_problem));
-  for (const Window& window : windows) {
+  const Result<ChainEnd> end = co_await repository.find_chain_end();
+  CIRRUS_CO_RETURN_IF_ERROR(end);
+  report.object_count += end->errors.size();
+  report.problem_count += end->errors.size();
+  for (const Error& error : end->errors) report_problem(error);
+  const ChainState state = end->manifest.value_or(Manifest{}).state;
+  for (const Window& window : list_restorable_windows(state)) {
     report.windows.push_back(window.get_bounds());
+  }
+  Verification verification(repository, report, std::move(report_problem));
+  for (const Window& window : state.windows) {
     const Status status = co_await verification.verify_window(window);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }

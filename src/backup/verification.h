@@ -13,7 +13,7 @@ struct VerificationReport {
 
 // Reads every object that a window needs, and checks that the manifests form a chain and that each
 // complete pass covers all keys. It calls `report_problem` for each missing or damaged object, and
-// keeps `report` current. It fails only if the store or the newest manifest does.
+// keeps `report` current. It fails only if the store does.
 Task<Status> verify_backup(const Repository& repository, VerificationReport& report,
                            std::function<void(const Error&)> report_problem);
 

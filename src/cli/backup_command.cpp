@@ -9,7 +9,7 @@
 #include "cli/progress_output.h"
 #include "cli/store_options.h"
 #include "object_stores/threaded_object_store.h"
-#include "restore/backup_client.h"
+#include "restore/backup_outcomes.h"
 #include "runtime/real/real_runtime.h"
 
 namespace cirrus::cli {
@@ -17,9 +17,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Duration kPollInterval = 100ms;
-// `backup start` fails once the nodes have been unable to use the store for this long.
-constexpr Duration kStoreErrorTimeout = 5s;
 constexpr Duration kCatchUpTimeout = 10s;
 
 struct BackupCommandOptions {
@@ -73,69 +70,45 @@ void print_windows(const BackupProgress& progress) {
   fmt::print("Restorable: unknown, because the store has not answered\n");
 }
 
+void print_retention(const BackupConfiguration& configuration) {
+  fmt::print("Retention: {}\n", describe_duration(configuration.retention / 1s));
+}
+
 std::string describe_snapshot(const BackupProgress& progress) {
   return fmt::format("Snapshot pass: {} copied{}",
                      format_megabytes(progress.snapshot_bytes.value_or(0)),
                      progress.error.has_value() ? "; " + progress.error->to_string() : "");
 }
 
-// Returns once the window has reached a version after the call. It keeps `progress` current.
-Task<Status> wait_until_restorable(BackupClient& client, BackupProgress& progress) {
-  std::optional<Version> start_version;
-  for (Duration error_duration{};; co_await sleep_for(kPollInterval)) {
-    const Result<BackupStatus> status = co_await client.get_status();
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    if (!status->configuration.has_value()) {
-      co_return make_error(ErrorCode::operation_cancelled,
-                           "another command has stopped the backup");
-    }
-    start_version = start_version.value_or(status->committed_version);
-    progress = status->progress;
-    if (progress.is_window_open && progress.windows.back().latest_version >= *start_version) {
-      co_return Status();
-    }
-    if (!progress.error.has_value() || progress.error->get_class() != ErrorClass::permanent) {
-      error_duration = {};
-    } else if (error_duration += kPollInterval; error_duration >= kStoreErrorTimeout) {
-      co_return *progress.error;
-    }
-  }
-}
-
 Task<Status> start_backup(BackupClient client, const BackupCommandOptions& options) {
   const Result<backup::StoreAccess> store = load_store_access(options.store);
   CIRRUS_CO_RETURN_IF_ERROR(store);
-  const Result<BackupStatus> previous = co_await run_with_command_timeout(client.get_status());
-  CIRRUS_CO_RETURN_IF_ERROR(previous);
   std::optional<Duration> retention;
   if (options.retention_seconds != 0) retention = std::chrono::seconds(options.retention_seconds);
-  Status status = co_await run_with_command_timeout(client.start_backup(*store, retention));
+  BackupStart start;
+  Status status = co_await run_with_command_timeout(client.start_backup(*store, retention, &start));
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  print_retention(start.configuration);
+  std::fflush(stdout);
 
   BackupProgress progress;
-  status = co_await run_with_progress(wait_until_restorable(client, progress),
+  status = co_await run_with_progress(confirm_backup_start(client, start, progress),
                                       [&progress] { return describe_snapshot(progress); });
-  if (status.is_ok()) {
-    fmt::print("The backup to {} is running.\n", options.store.url);
-    print_windows(progress.windows);
-  } else if (!previous->configuration.has_value()) {
-    const Status stopped = co_await run_with_command_timeout(client.stop_backup());
-    CIRRUS_CO_RETURN_IF_ERROR(stopped);
-  }
-  co_return status;
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  fmt::print("The backup to {} is running.\n", options.store.url);
+  print_windows(progress.windows);
+  co_return Status();
 }
 
 Task<Status> stop_backup(BackupClient client, const BackupCommandOptions& /*options*/) {
   const Result<BackupStatus> status =
-      co_await run_with_command_timeout(client.wait_until_current(kCatchUpTimeout));
+      co_await run_with_command_timeout(finish_backup(client, kCatchUpTimeout));
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const std::optional<BackupConfiguration>& configuration = status->configuration;
   if (!configuration.has_value()) {
     fmt::print("No backup is running.\n");
     co_return Status();
   }
-  const Status stopped = co_await run_with_command_timeout(client.stop_backup());
-  CIRRUS_CO_RETURN_IF_ERROR(stopped);
   fmt::print("The backup to {} has stopped.\n", configuration->get_url());
   print_windows(status->progress);
   co_return Status();
@@ -145,7 +118,8 @@ Json convert_status(const BackupStatus& status) {
   const std::optional<BackupConfiguration>& configuration = status.configuration;
   const BackupProgress& progress = status.progress;
   Json result = convert_windows(progress.windows, progress.lag);
-  result["running"] = configuration.has_value();
+  result["running"] = configuration.has_value() && !progress.is_suspended;
+  result["suspended"] = progress.is_suspended;
   result["url"] = configuration ? Json(configuration->get_url()) : Json();
   result["encrypted"] =
       configuration ? Json(!configuration->destination.backup_key.empty()) : Json();
@@ -163,8 +137,9 @@ Task<Status> print_status(BackupClient client, const BackupCommandOptions& optio
   if (options.is_json) {
     print_json(convert_status(*status));
   } else if (const std::optional<BackupConfiguration>& configuration = status->configuration) {
-    fmt::print("Destination: {}\nRetention: {} s\n", configuration->get_url(),
-               configuration->retention / 1s);
+    fmt::print("Destination: {}{}\n", configuration->get_url(),
+               progress.is_suspended ? " (suspended)" : "");
+    print_retention(*configuration);
     print_windows(progress);
     if (progress.lag.has_value()) {
       fmt::print("Lag: {}{:.1f} s\n", are_windows_unknown(progress) ? "at least " : "",
@@ -239,8 +214,9 @@ void add_backup_command(CommandSet& commands) {
 
   CLI::App& start = add("start", "Start the backup, and wait until it is restorable", start_backup);
   add_store_options(start, options->store);
-  add_duration_option(start, "--retention", options->retention_seconds,
-                      "How long a moment stays restorable, such as 12h; by default 7d");
+  add_duration_option(
+      start, "--retention", options->retention_seconds,
+      "How long a moment stays restorable, such as 12h; by default the previous value, or 7d");
   add("stop", "Stop the backup, and keep its objects", stop_backup);
   add("status", "Show what can be restored", print_status)
       .add_flag("--json", options->is_json, "Print JSON");

@@ -14,4 +14,7 @@ struct DurationSyntax {
 void add_duration_option(CLI::App& command, const std::string& name, int64_t& seconds,
                          const std::string& description, DurationSyntax syntax = {});
 
+// Spells out the unit, as in "90 days", so that the operator sees what a command has understood.
+std::string describe_duration(int64_t seconds);
+
 }  // namespace cirrus::cli

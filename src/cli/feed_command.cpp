@@ -28,7 +28,8 @@ Task<Status> create_feed(Database& database, const FeedOptions& options) {
   const Result<Version> version = co_await database.create_feed(
       *options.tenant_name, {options.feed_name, *prefix, options.retention_seconds * 1s});
   CIRRUS_CO_RETURN_IF_ERROR(version);
-  fmt::print("Feed '{}' records the commits after version {}\n", escape_bytes(options.feed_name),
+  fmt::print("Feed '{}' has a retention of {}, and records the commits after version {}\n",
+             escape_bytes(options.feed_name), describe_duration(options.retention_seconds),
              *version);
   co_return Status();
 }

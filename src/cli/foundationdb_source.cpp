@@ -10,6 +10,7 @@ using Handle = ClientLibrary::Handle;
 using OwnedHandle = std::unique_ptr<void, void (*)(Handle)>;
 
 // The numbers are those of the C API.
+constexpr int kRawAccessOption = 303;  // A cluster that requires tenants refuses other reads.
 constexpr int kTimeoutOption = 500;
 constexpr int kLockAwareOption = 700;
 constexpr int kWantAllMode = -2;
@@ -35,6 +36,7 @@ class SourceTransaction {
     int number = library_.database_create_transaction(library_.database, &created);
     transaction_.reset(created);
     while (number == 0) {
+      library_.transaction_set_option(get_handle(), kRawAccessOption, nullptr, 0);
       library_.transaction_set_option(get_handle(), kLockAwareOption, nullptr, 0);
       library_.transaction_set_option(get_handle(), kTimeoutOption,
                                       reinterpret_cast<const char*>(&kTimeoutMilliseconds),

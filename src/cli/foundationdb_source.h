@@ -9,6 +9,7 @@ namespace cirrus::cli {
 class FoundationDbSource final : public ForeignDatabase {
  public:
   explicit FoundationDbSource(const bench::ClientLibrary& library) : library_(library) {}
+  ~FoundationDbSource() override { library_.close_database(); }
 
   Task<Result<Version>> get_read_version() override;
   Task<Result<RangeResult>> read_first_rows(KeyRange range) override;

@@ -49,6 +49,7 @@ Status initialize_directory(const InitOptions& options) {
                                                 std::chrono::seconds(options.lifetime_seconds)));
   CIRRUS_RETURN_IF_ERROR(write_cluster_file(cluster_file_path, *cluster_file));
   fmt::print(kInstructions, directory.string(), cluster_id);
+  fmt::print("The credentials are valid for {}.\n", describe_duration(options.lifetime_seconds));
   return {};
 }
 

@@ -117,5 +117,7 @@ CIRRUS_METRIC(rate_limiter_limited_team_count, "Storage teams whose writes are l
 
 CIRRUS_METRIC(backup_lag_seconds, "Age of the latest restorable moment; absent until there is one")
 CIRRUS_METRIC(backup_window_open, "1 while new commits become restorable, 0 until a snapshot pass completes")
+CIRRUS_METRIC(backup_failing, "1 while `backup status` shows an error, unless the backup is suspended")
+CIRRUS_METRIC(backup_suspended, "1 while the backup waits for `backup start`, as after a restore of disk snapshots")
 CIRRUS_METRIC(backup_snapshot_bytes, "Bytes that the running snapshot pass has copied")
 // clang-format on

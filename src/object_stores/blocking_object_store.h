@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -9,8 +10,11 @@
 
 namespace cirrus {
 
-// An operation that has not ended after this time fails with timed_out.
+// An operation that has made no progress for this time fails with timed_out.
 inline constexpr Duration kObjectOperationTimeout = 30s;
+
+// An operation increases it while it makes progress. Another thread reads it.
+using ProgressCounter = std::atomic<uint64_t>;
 
 // The operations of ObjectStore as blocking calls. All members are thread-safe.
 class BlockingObjectStore {
@@ -18,11 +22,12 @@ class BlockingObjectStore {
   virtual ~BlockingObjectStore() = default;
 
   // No concurrent call, in any process, may have the same `name` and `writer_id`.
-  virtual Status create_object(const std::string& name, BytesView content,
-                               uint64_t writer_id) const = 0;
-  virtual Result<Bytes> read_object(const std::string& name, uint64_t offset,
-                                    size_t size) const = 0;
+  virtual Status create_object(const std::string& name, BytesView content, uint64_t writer_id,
+                               ProgressCounter& progress) const = 0;
+  virtual Result<Bytes> read_object(const std::string& name, uint64_t offset, size_t size,
+                                    ProgressCounter& progress) const = 0;
   virtual Result<std::vector<std::string>> list_objects(const std::string& prefix,
+                                                        const std::string& start_after,
                                                         size_t max_count) const = 0;
   virtual Status delete_object(const std::string& name) const = 0;
 

@@ -14,15 +14,19 @@ namespace {
 
 using Path = std::filesystem::path;
 
-// The nodes and the administrator may be different users of one group.
-constexpr mode_t kDirectoryMode = 0770;
+// The nodes and the administrator may be different users of one group. The modes are set after
+// the creation, because the umask removes the group's write permission.
+constexpr mode_t kDirectoryMode = 02770;
 constexpr mode_t kFileMode = 0660;
 
 constexpr std::string_view kTemporarySuffix = ".tmp";
+// Each part of a transfer counts as progress.
+constexpr size_t kPartBytes = kMebibyte;
 
 Error make_system_error(std::string_view operation, const Path& path, int error_number = errno) {
-  return make_error(ErrorCode::io_error, "cannot {} {}: {}", operation, path.string(),
-                    describe_errno(error_number));
+  const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
+  return make_error(is_full ? ErrorCode::disk_full : ErrorCode::io_error, "cannot {} {}: {}",
+                    operation, path.string(), describe_errno(error_number));
 }
 
 Status sync_directory(const Path& path) {
@@ -40,7 +44,14 @@ Status create_directories(Path path, const Path& existing_ancestor) {
     missing_paths.push_back(path);
   }
   for (const Path& missing_path : missing_paths | std::views::reverse) {
-    if (::mkdir(missing_path.c_str(), kDirectoryMode) != 0 && errno != EEXIST) {
+    if (::mkdir(missing_path.c_str(), kDirectoryMode) == 0) {
+      // Some file systems have fixed modes, so a failure is no error.
+      ::chmod(missing_path.c_str(), kDirectoryMode);
+    } else if (errno == ENOENT) {
+      return make_error(ErrorCode::io_error,
+                        "directory {} does not exist; check the URL, and that it is mounted",
+                        missing_path.parent_path().string());
+    } else if (errno != EEXIST) {
       return make_system_error("create directory", missing_path);
     }
     CIRRUS_RETURN_IF_ERROR(sync_directory(missing_path.parent_path()));
@@ -48,14 +59,24 @@ Status create_directories(Path path, const Path& existing_ancestor) {
   return {};
 }
 
-Status write_new_file(const Path& path, BytesView content) {
+Status write_new_file(const Path& path, BytesView content, ProgressCounter& progress) {
   const FileDescriptor file(
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kFileMode));
   if (!file.is_valid()) return make_system_error("create", path);
+  ::fchmod(file.get(), kFileMode);
   while (!content.empty()) {
-    const ssize_t byte_count = ::write(file.get(), content.data(), content.size());
+    const ssize_t byte_count =
+        ::write(file.get(), content.data(), std::min(content.size(), kPartBytes));
     if (byte_count < 0 && errno != EINTR) return make_system_error("write", path);
     content.remove_prefix(std::max<ssize_t>(byte_count, 0));
+    // The final sync of a slow NFS server would otherwise wait for the whole file.
+    if (!content.empty() &&
+        ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) !=
+            0 &&
+        errno != ENOSYS) {
+      return make_system_error("write", path);
+    }
+    progress += std::max<ssize_t>(byte_count, 0);
   }
   if (::fdatasync(file.get()) != 0) return make_system_error("sync", path);
   return {};
@@ -73,16 +94,16 @@ Result<std::shared_ptr<BlockingObjectStore>> ObjectDirectory::open_url(std::stri
 }
 
 Status ObjectDirectory::create_object(const std::string& name, BytesView content,
-                                      uint64_t writer_id) const {
+                                      uint64_t writer_id, ProgressCounter& progress) const {
   const Path path = root_ / name;
   const Path directory = path.parent_path();
-  // Only a top-level object creates the root, so that nodes do not fill the disk below a lost
-  // mount.
+  // Only a top-level object creates the root, and none its parent, so that nothing fills the disk
+  // below a lost mount.
   CIRRUS_RETURN_IF_ERROR(
-      create_directories(directory, directory == root_ ? root_.root_path() : root_));
+      create_directories(directory, directory == root_ ? root_.parent_path() : root_));
   const Path temporary_path =
       fmt::format("{}.{:016x}{}", path.string(), writer_id, kTemporarySuffix);
-  Status status = write_new_file(temporary_path, content);
+  Status status = write_new_file(temporary_path, content, progress);
   // Unlike rename(), link() never replaces its target, on NFS too.
   if (status.is_ok() && ::link(temporary_path.c_str(), path.c_str()) != 0) {
     status = errno == EEXIST ? make_error(ErrorCode::object_exists, "{} exists", path.string())
@@ -95,16 +116,28 @@ Status ObjectDirectory::create_object(const std::string& name, BytesView content
   return status;
 }
 
-Result<Bytes> ObjectDirectory::read_object(const std::string& name, uint64_t offset,
-                                           size_t size) const {
+Result<Bytes> ObjectDirectory::read_object(const std::string& name, uint64_t offset, size_t size,
+                                           ProgressCounter& progress) const {
   const Result<std::unique_ptr<File>> file = open_posix_file_for_reading(root_ / name);
   CIRRUS_RETURN_IF_ERROR(file);
   const Result<uint64_t> file_size = (*file)->get_size();
   CIRRUS_RETURN_IF_ERROR(file_size);
-  return (*file)->read(offset, std::min<uint64_t>(size, *file_size - std::min(offset, *file_size)));
+  size = std::min<uint64_t>(size, *file_size - std::min(offset, *file_size));
+  Bytes content;
+  content.reserve(size);
+  while (content.size() < size) {
+    const Result<Bytes> part =
+        (*file)->read(offset + content.size(), std::min(size - content.size(), kPartBytes));
+    CIRRUS_RETURN_IF_ERROR(part);
+    if (part->empty()) break;
+    content += *part;
+    progress += part->size();
+  }
+  return content;
 }
 
 Result<std::vector<std::string>> ObjectDirectory::list_objects(const std::string& prefix,
+                                                               const std::string& start_after,
                                                                size_t max_count) const {
   std::vector<std::string> names;
   // In descending order. The name of a directory ends with '/'.
@@ -113,9 +146,10 @@ Result<std::vector<std::string>> ObjectDirectory::list_objects(const std::string
     std::string name = std::move(pending_names.back());
     pending_names.pop_back();
     if (!name.ends_with('/')) {
-      if (!name.ends_with(kTemporarySuffix)) names.push_back(std::move(name));
+      if (name > start_after && !name.ends_with(kTemporarySuffix)) names.push_back(std::move(name));
       continue;
     }
+    if (name < start_after && !start_after.starts_with(name)) continue;
     const auto previous_count = std::ssize(pending_names);
     std::error_code error;
     std::error_code ignored_error;  // The entry may have been removed.

@@ -17,15 +17,17 @@ class ObjectDirectory final : public BlockingObjectStore {
 
   explicit ObjectDirectory(std::filesystem::path root) : root_(std::move(root)) {}
 
-  Status create_object(const std::string& name, BytesView content,
-                       uint64_t writer_id) const override;
-  Result<Bytes> read_object(const std::string& name, uint64_t offset, size_t size) const override;
+  Status create_object(const std::string& name, BytesView content, uint64_t writer_id,
+                       ProgressCounter& progress) const override;
+  Result<Bytes> read_object(const std::string& name, uint64_t offset, size_t size,
+                            ProgressCounter& progress) const override;
   Result<std::vector<std::string>> list_objects(const std::string& prefix,
+                                                const std::string& start_after,
                                                 size_t max_count) const override;
   Status delete_object(const std::string& name) const override;
 
   std::string get_url() const override { return concatenate(kScheme, root_.string()); }
-  size_t get_max_thread_count() const override { return 8; }
+  size_t get_max_thread_count() const override { return 16; }
 
  private:
   std::filesystem::path root_;

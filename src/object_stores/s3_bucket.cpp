@@ -95,25 +95,28 @@ Error S3Bucket::describe_failure(const S3Response& response, std::string_view ve
   return convert_s3_error(response, fmt::format("{} {}/{}", verb, get_url(), name));
 }
 
-Status S3Bucket::create_object(const std::string& name, BytesView content,
-                               uint64_t /*writer_id*/) const {
+Status S3Bucket::create_object(const std::string& name, BytesView content, uint64_t /*writer_id*/,
+                               ProgressCounter& progress) const {
   const Result<S3Response> response = client_.send_request(
       {.method = "PUT",
        .target = make_path(name),
        .headers = {"Content-Type: application/octet-stream", "If-None-Match: *"},
        .body = content,
-       .max_response_bytes = kMaxErrorBytes});
+       .max_response_bytes = kMaxErrorBytes,
+       .progress = &progress});
   CIRRUS_RETURN_IF_ERROR(response);
   if (response->status_code == 200) return {};
   return describe_failure(*response, "create", name);
 }
 
-Result<Bytes> S3Bucket::read_object(const std::string& name, uint64_t offset, size_t size) const {
+Result<Bytes> S3Bucket::read_object(const std::string& name, uint64_t offset, size_t size,
+                                    ProgressCounter& progress) const {
   if (size == 0) return Bytes();
   Result<S3Response> response = client_.send_request(
       {.target = make_path(name),
        .headers = {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)},
-       .max_response_bytes = std::max(size, kMaxErrorBytes)});
+       .max_response_bytes = std::max(size, kMaxErrorBytes),
+       .progress = &progress});
   CIRRUS_RETURN_IF_ERROR(response);
   if (response->status_code == 416) return Bytes();  // The object ends before `offset`.
   const bool has_range =
@@ -123,15 +126,19 @@ Result<Bytes> S3Bucket::read_object(const std::string& name, uint64_t offset, si
 }
 
 Result<std::vector<std::string>> S3Bucket::list_objects(const std::string& prefix,
+                                                        const std::string& start_after,
                                                         size_t max_count) const {
   const Instant deadline = std::chrono::steady_clock::now() + kObjectOperationTimeout;
   std::vector<std::string> names;
   std::string continuation;
+  const std::string start =
+      start_after.empty() ? "" : "&start-after=" + percent_encode(key_prefix_ + start_after);
   while (std::chrono::steady_clock::now() < deadline) {
     const Result<S3Response> response = client_.send_request(
-        {.target = fmt::format("/{}?{}list-type=2&max-keys={}&prefix={}", bucket_, continuation,
-                               std::min(max_count - names.size(), kMaxListedKeyCount),
-                               percent_encode(key_prefix_ + prefix)),
+        {.target =
+             fmt::format("/{}?{}list-type=2&max-keys={}&prefix={}{}", bucket_, continuation,
+                         std::min(max_count - names.size(), kMaxListedKeyCount),
+                         percent_encode(key_prefix_ + prefix), continuation.empty() ? start : ""),
          .max_response_bytes = kMaxListingBytes});
     CIRRUS_RETURN_IF_ERROR(response);
     if (response->status_code != 200) return describe_failure(*response, "list", prefix);
@@ -140,7 +147,7 @@ Result<std::vector<std::string>> S3Bucket::list_objects(const std::string& prefi
     for (const std::string& key : page->keys) {
       // Consoles and some servers represent a directory by a key that ends with '/'.
       if (key.starts_with(key_prefix_ + prefix) && !key.ends_with('/') &&
-          names.size() < max_count) {
+          key > key_prefix_ + start_after && names.size() < max_count) {
         names.push_back(key.substr(key_prefix_.size()));
       }
     }

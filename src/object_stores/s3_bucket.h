@@ -19,10 +19,12 @@ class S3Bucket final : public BlockingObjectStore {
         bucket_(std::move(bucket)),
         key_prefix_(std::move(key_prefix)) {}
 
-  Status create_object(const std::string& name, BytesView content,
-                       uint64_t writer_id) const override;
-  Result<Bytes> read_object(const std::string& name, uint64_t offset, size_t size) const override;
+  Status create_object(const std::string& name, BytesView content, uint64_t writer_id,
+                       ProgressCounter& progress) const override;
+  Result<Bytes> read_object(const std::string& name, uint64_t offset, size_t size,
+                            ProgressCounter& progress) const override;
   Result<std::vector<std::string>> list_objects(const std::string& prefix,
+                                                const std::string& start_after,
                                                 size_t max_count) const override;
   Status delete_object(const std::string& name) const override;
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "object_stores/blocking_object_store.h"
 #include "runtime/object_store_location.h"
 
 namespace cirrus {
@@ -18,6 +19,7 @@ struct S3Request {
   std::vector<std::string> headers;
   BytesView body;  // Of a PUT.
   size_t max_response_bytes = 0;
+  ProgressCounter* progress = nullptr;
 };
 
 struct S3Response {

@@ -22,6 +22,8 @@ ptree parse_xml(const Bytes& text, const char* root_name) {
 }
 
 ErrorCode choose_error_code(long status_code, std::string_view s3_code) {
+  // Ceph and MinIO report a full quota with the statuses 403 and 400.
+  if (status_code == 507 || s3_code.ends_with("QuotaExceeded")) return ErrorCode::disk_full;
   switch (status_code) {
     case 400:
       return s3_code == "RequestTimeout" ? ErrorCode::unavailable : ErrorCode::io_error;

@@ -5,7 +5,8 @@
 namespace cirrus {
 
 // Converts a response other than the expected one. The code is unavailable if a retry may succeed,
-// object_exists after a failed condition, file_not_found for a missing key, and otherwise io_error.
+// object_exists after a failed condition, file_not_found for a missing key, disk_full, and
+// otherwise io_error.
 Error convert_s3_error(const S3Response& response, std::string_view operation);
 
 // One response of ListObjectsV2. It may have fewer keys than requested, or none, and be truncated.

@@ -24,13 +24,27 @@ struct BackupProgress {
   std::vector<RestorableWindow> windows;  // Oldest first.
   // The age of the latest restorable moment.
   std::optional<Duration> lag;
-  // Whether the last window still grows. Otherwise a snapshot pass must complete first.
+  // Whether this manager has extended the last window, and no snapshot pass must complete before it
+  // grows further.
   bool is_window_open = false;
   // The rows that the running snapshot pass has copied; empty between passes.
   std::optional<uint64_t> snapshot_bytes;
   // The last failure, unless that kind of work has since succeeded.
   std::optional<Error> error;
-  CIRRUS_FIELDS((1, windows), (2, lag), (3, is_window_open), (4, snapshot_bytes), (5, error));
+  // The cluster may not write to the store until `backup start` is repeated. `error` says why.
+  bool is_suspended = false;
+  CIRRUS_FIELDS((1, windows), (2, lag), (3, is_window_open), (4, snapshot_bytes), (5, error),
+                (6, is_suspended));
+};
+
+// From the distributor to kBackupService of its own node, before it configures `destination`. Fails
+// with a permanent error unless the node can read and write that store.
+struct ProbeBackupStoreRequest {
+  static constexpr rpc::MessageSpec kSpec{"backup.probe_store"};
+  using Reply = rpc::Empty;
+
+  BackupDestination destination;
+  CIRRUS_FIELDS((1, destination));
 };
 
 // From the distributor to kBackupService of its own node.
@@ -48,8 +62,9 @@ struct BackupStatus {
       0;                            // Of the distributor's view, which may lag behind the register.
   std::vector<RestoreId> restores;  // Those that can be continued.
   std::optional<Duration> wall_offset;  // See ClockState. Absent from version 0.4.0.
+  std::optional<Lineage> lineage;       // Absent from version 0.4.0.
   CIRRUS_FIELDS((1, configuration), (2, progress), (3, committed_version), (4, instance_id),
-                (5, configuration_version), (6, restores), (80, wall_offset));
+                (5, configuration_version), (6, restores), (7, lineage), (80, wall_offset));
 };
 
 struct BackupStatusRequest {

@@ -1,8 +1,8 @@
 #include "restore/backup_client.h"
 
 #include "client/database_context.h"
-#include "protocol/backup_protection.h"
 #include "protocol/expiry_messages.h"
+#include "restore/backup_start_plan.h"
 
 namespace cirrus {
 namespace {
@@ -35,11 +35,8 @@ Task<Result<BackupStatus>> BackupClient::wait_until_current(Duration timeout) {
       co_return status;
     }
     const BackupProgress& progress = status->progress;
-    if (!progress.is_window_open) {
-      // A new manager reports neither a window nor a pass until it has read the store.
-      if (progress.snapshot_bytes.has_value()) co_return status;
-      continue;
-    }
+    if (progress.is_suspended) co_return status;
+    if (!progress.is_window_open) continue;
     const RestorableWindow& window = progress.windows.back();
     if (!moment.has_value()) {
       moment = {window.latest_time + progress.lag.value_or(0s), status->committed_version};
@@ -63,38 +60,32 @@ Task<Status> BackupClient::change_configuration(const BackupStatus& status,
 }
 
 Task<Status> BackupClient::start_backup(backup::StoreAccess store,
-                                        std::optional<Duration> retention) {
-  Runtime& runtime = database_.get_runtime();
-  const Result<std::shared_ptr<ObjectStore>> objects = runtime.open_object_store(store.location);
-  CIRRUS_CO_RETURN_IF_ERROR(objects);
-  while (true) {
+                                        std::optional<Duration> retention, BackupStart* start) {
+  // An attempt whose reply was lost may have started the backup.
+  for (std::optional<uint64_t> started_run_id;;) {
     const Result<BackupStatus> status = co_await get_status();
     CIRRUS_CO_RETURN_IF_ERROR(status);
-    const std::optional<BackupConfiguration>& current = status->configuration;
-    if (current.has_value() && current->get_url() != (*objects)->get_url()) {
-      co_return make_error(ErrorCode::invalid_argument,
-                           "a backup to {} is running; run `cirruskv backup stop` first",
-                           current->get_url());
+    const Result<BackupConfiguration> configuration =
+        co_await plan_backup_start(database_, *status, store, retention);
+    CIRRUS_CO_RETURN_IF_ERROR(configuration);
+    if (!status->configuration.has_value() || status->progress.is_suspended) {
+      started_run_id = configuration->run_id;
     }
-    if (database_.get_options().transport.tls != nullptr) {
-      CIRRUS_CO_RETURN_IF_ERROR(check_store_confidentiality(
-          {(*objects)->get_url(), store.location.s3}, !store.user_key.empty(), current));
-    }
-    const Result<backup::Repository> repository =
-        co_await backup::Repository::open_or_create(runtime, store, {status->instance_id});
-    CIRRUS_CO_RETURN_IF_ERROR(repository);
-    const BackupChange change{BackupConfiguration{
-        repository->get_destination(),
-        retention.value_or(current.has_value() ? current->retention : kDefaultRetention)}};
-    const Status result = co_await change_configuration(*status, {.backup_change = change});
+    if (start != nullptr) *start = {*configuration, started_run_id != configuration->run_id};
+    const Status result =
+        co_await change_configuration(*status, {.backup_change = BackupChange{*configuration}});
     if (!result.has_error(ErrorCode::not_committed)) co_return result;
   }
 }
 
-Task<Status> BackupClient::stop_backup() {
+Task<Status> BackupClient::stop_backup(std::optional<BackupConfiguration> expected) {
   while (true) {
     const Result<BackupStatus> status = co_await get_status();
     CIRRUS_CO_RETURN_IF_ERROR(status);
+    const std::optional<BackupConfiguration>& current = status->configuration;
+    if (expected.has_value() && !(current.has_value() && current->is_same_run(*expected))) {
+      co_return Status();
+    }
     const Status result = co_await change_configuration(*status, {.backup_change = BackupChange()});
     if (!result.has_error(ErrorCode::not_committed)) co_return result;
   }

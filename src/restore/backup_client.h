@@ -8,6 +8,11 @@
 
 namespace cirrus {
 
+struct BackupStart {
+  BackupConfiguration configuration;
+  bool was_running = false;
+};
+
 // An administrator's requests for backups, restores and the data of tenants. Each waits while the
 // cluster is unavailable, and fails with permission_denied for a tenant's credential.
 class BackupClient {
@@ -17,14 +22,15 @@ class BackupClient {
   Task<Result<BackupStatus>> get_status();
 
   // Returns the status once the moment of the call is restorable, or after `timeout`. It does not
-  // wait for a snapshot pass.
+  // wait for a suspended backup.
   Task<Result<BackupStatus>> wait_until_current(Duration timeout);
 
-  // Prepares the store, and makes the cluster back up to it. If that backup runs already, it only
-  // sets the retention and the credentials; if another one runs, it fails with invalid_argument.
-  // Without `retention`, a running backup keeps its own, and a new one gets kDefaultRetention.
-  Task<Status> start_backup(backup::StoreAccess store, std::optional<Duration> retention = {});
-  Task<Status> stop_backup();
+  // Applies plan_backup_start(), and records that in `start` unless it is null. For the running
+  // backup, it only sets the retention and the credentials.
+  Task<Status> start_backup(backup::StoreAccess store, std::optional<Duration> retention = {},
+                            BackupStart* start = nullptr);
+  // Stops at once. With `expected`, it leaves any other run alone.
+  Task<Status> stop_backup(std::optional<BackupConfiguration> expected = {});
 
   // Returns once no later commit can have a version at or below `version`. That takes a recovery,
   // unless the cluster has passed it already. Fails with invalid_argument.

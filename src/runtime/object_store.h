@@ -15,21 +15,23 @@ namespace cirrus {
 //
 // Invariant: an object is either absent or complete, and its content never changes.
 //
-// Each operation ends within a bounded time. One that fails or is cancelled may still take effect.
-// After unavailable or timed_out, a retry may succeed.
+// An operation without progress ends within a bounded time. One that fails or is cancelled may
+// still take effect. After unavailable or timed_out, a retry may succeed.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
-  // Returns once the object is durable. Fails with object_exists if a durable one has the name.
+  // Returns once the object is durable. Fails with object_exists if a durable one has the name,
+  // and with disk_full if the store has no space for it.
   virtual Task<Status> create_object(std::string name, Bytes content) = 0;
 
   // Returns fewer than `size` bytes only at the end of the object. Fails with file_not_found.
   virtual Task<Result<Bytes>> read_object(std::string name, uint64_t offset, size_t size) = 0;
 
-  // Returns the first `max_count` names that begin with `prefix`, in ascending order.
-  // Requires: `prefix` ends with '/'.
+  // Returns the first `max_count` names that begin with `prefix` and exceed `start_after`, in
+  // ascending order. Requires: `prefix` ends with '/'.
   virtual Task<Result<std::vector<std::string>>> list_objects(std::string prefix,
+                                                              std::string start_after,
                                                               size_t max_count) = 0;
 
   // Succeeds if the object is absent.

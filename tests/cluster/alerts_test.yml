@@ -108,10 +108,21 @@ tests:
         values: 100x30
       - { series: 'cirruskv_backup_lag_seconds{instance="b"}', values: 0+60x30 }
       - { series: 'cirruskv_backup_window_open{instance="b"}', values: 0x30 }
+      - { series: 'cirruskv_backup_failing{instance="b"}', values: 1x30 }
+      - { series: 'cirruskv_backup_suspended{instance="b"}', values: 1x30 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 17 }]
+        exp_samples: [{ labels: "{}", value: 19 }]
+
+  - name: a stopped backup raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'cirruskv_backup_window_open{instance="a"}', values: 1x5 stale }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="CirrusKVBackupStopped",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: "{}", value: 1 }]
 
   - name: a cluster without a controller is unavailable
     interval: 1m

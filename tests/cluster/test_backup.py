@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import stat
 import time
 
 import pytest
@@ -20,6 +21,7 @@ from harness import get_error_output, run_cirruskv, wait_until
 
 @pytest.fixture
 def directory(tmp_path):
+    (tmp_path / "backups").mkdir()
     return tmp_path / "backups" / "main cluster"
 
 
@@ -133,6 +135,18 @@ def test_backup_reports_a_lost_directory_and_continues_when_it_returns(
     version = sorted(tenant.commits)[50]
     small_cluster.run("restore", url, "--tenant", "shop", "--as", "copy", "--version", version)
     assert read_rows(small_cluster, "copy") == tenant.compute_rows(version)
+
+
+def test_start_creates_no_parent_and_shares_its_files_with_the_group(small_cluster, directory, url):
+    assert "does not exist" in get_refusal(small_cluster, "backup", "start", url + "/production")
+    assert not directory.exists()
+    assert (
+        "Retention: 1 minute\n"
+        in small_cluster.run("backup", "start", url, "--retention", "1m").stdout
+    )
+    small_cluster.run("backup", "stop")
+    paths = [path for path in directory.rglob("*") if path.suffix != ".tmp"]
+    assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o660, 0o2770}
 
 
 def test_only_an_administrator_can_back_up_or_restore(make_cluster, directory, url):

@@ -1,5 +1,7 @@
 """Backups to a real S3 server on loopback."""
 
+import base64
+import hashlib
 import itertools
 import os
 import random
@@ -232,6 +234,30 @@ def test_https_needs_a_trusted_certificate(
         check_restore(small_cluster, tenant, url, max(tenant.commits))
     finally:
         tls_proxy.stop()
+
+
+def test_each_upload_has_the_digest_that_object_lock_requires(small_cluster, proxy, url):
+    def require_digest(request):
+        digest = base64.b64encode(hashlib.md5(request.body).digest()).decode()
+        if request.command == "PUT" and request.headers["Content-MD5"] != digest:
+            return make_error_response(400, "InvalidRequest")
+        return None
+
+    proxy.intercept = require_digest
+    small_cluster.run("backup", "start", url)
+    small_cluster.run("tenant", "export", "default", url + "-export")
+    run_cirruskv("backup", "verify", url + "-export")
+
+
+def test_stalled_first_read_is_repeated(small_cluster, proxy, url):
+    small_cluster.run("tenant", "export", "default", url)
+    is_released = threading.Event()
+    request_indexes = itertools.count()
+    proxy.intercept = lambda request: next(request_indexes) == 0 and is_released.wait() and None
+    try:
+        run_cirruskv("backup", "verify", url)
+    finally:
+        is_released.set()
 
 
 def test_session_token_is_sent_and_signed(small_cluster, proxy, url, monkeypatch):

@@ -126,6 +126,7 @@ def test_missing_option_is_named():
         ("backup start file:///backup --retention 1w", "units s, m, h and d"),
         ("backup start file:///backup --retention 1h30m", "units s, m, h and d"),
         ("backup start file:///backup --retention 1.5h", "units s, m, h and d"),
+        ("backup start file:///backup --retention 1M", "minutes or months"),
         ("backup start file:///backup --retention 0s", "between 1s and"),
         ("backup start file:///backup --retention 99999999999999999999d", "between 1s and"),
         ("maintenance --zone db1 --duration 2h", "between 1s and 3600s"),

@@ -34,7 +34,8 @@ def package_root(tmp_path_factory):
     directory = tmp_path_factory.mktemp("package")
     run("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
     (package,) = directory.glob("cirruskv_*.deb")
-    assert "libssl3" in run("dpkg-deb", "--field", package, "Depends")
+    dependencies = run("dpkg-deb", "--field", package, "Depends")
+    assert "libssl3" in dependencies and "ca-certificates" in dependencies
     run("dpkg-deb", "--extract", package, directory / "root")
     yield directory / "root"
     shutil.rmtree(directory)

@@ -6,6 +6,7 @@
 
 #include "cluster/call_set.h"
 #include "cluster/register/controller_discovery.h"
+#include "cluster/status/backup_problem.h"
 #include "cluster/status/cluster_health.h"
 #include "cluster/status/excluded_nodes.h"
 #include "protocol/coordinator_messages.h"
@@ -87,6 +88,7 @@ class StatusCollector {
     status_.nodes = sort_by_address(std::move(nodes_));
     assess_health(status_, probe_status);
     std::ranges::copy(exclusions, std::back_inserter(status_.problems));
+    if (probe_status.is_ok()) co_await check_backup();
     is_inconsistent_ = status_.controller && status_.is_recovering() == probe_status.is_ok() &&
                        !probe_status.has_error(ErrorCode::timed_out);
     co_return std::move(status_);
@@ -222,6 +224,16 @@ class StatusCollector {
     Result<DescribeLoadReply> reply = co_await send_request(
         status_.view->rate_limiter->get_endpoint(), DescribeLoadRequest{options_.load_window});
     if (reply.is_ok()) status_.load = *std::move(reply);
+  }
+
+  Task<> check_backup() {
+    if (!status_.view->state.configuration.backup || !status_.view->distributor) co_return;
+    const Result<BackupStatus> reply =
+        co_await send_request(status_.view->distributor->get_endpoint(), BackupStatusRequest{});
+    const std::optional<std::string> problem =
+        reply.is_ok() ? describe_backup_problem(*reply)
+                      : "The state of the backup is unknown: " + reply.get_error().to_string();
+    if (problem.has_value()) status_.problems.push_back(*problem);
   }
 
   Task<> find_largest_tenants() {

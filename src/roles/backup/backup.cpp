@@ -9,6 +9,15 @@ namespace cirrus {
 namespace backup {
 namespace {
 
+constexpr Duration kProbeTimeout = 25s;
+
+Task<Status> probe_store(Runtime& runtime, BackupDestination destination) {
+  const Result<Repository> repository =
+      co_await Repository::open_destination(runtime, std::move(destination));
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  co_return co_await repository->check_conditional_writes();
+}
+
 class Host final : public BackupHost {
  public:
   Host(RoleContext context, const BackupOptions& options)
@@ -20,6 +29,7 @@ class Host final : public BackupHost {
         tasks_(context.runtime.get_scheduler()) {
     worker_.add_handlers(service_);
     service_.add_handler(this, &Host::handle_get_progress);
+    service_.add_handler(this, &Host::handle_probe_store);
     service_.add_handler(&copier_, &TenantCopier::handle_copy_tenant);
     tasks_.spawn(follow_views());
   }
@@ -52,6 +62,21 @@ class Host final : public BackupHost {
     update_manager();
     if (manager_ == nullptr) return make_error(ErrorCode::unavailable, "the manager has moved");
     return manager_->get_progress();
+  }
+
+  Task<Result<rpc::Empty>> handle_probe_store(ProbeBackupStoreRequest request) {
+    const std::optional<Status> status = co_await run_with_timeout(
+        probe_store(context_.runtime, request.destination), kProbeTimeout);
+    if (status.has_value() && status->is_ok()) co_return rpc::Empty{};
+    const Error error =
+        status.has_value()
+            ? status->get_error()
+            : make_error(ErrorCode::io_error, "no answer within {} s", to_seconds(kProbeTimeout));
+    // A client would repeat a request that fails with a retryable error without end.
+    co_return make_error(
+        error.get_class() == ErrorClass::permanent ? error.code : ErrorCode::io_error,
+        "node {} cannot use {}, so nothing has changed: {}", context_.node.address.to_string(),
+        request.destination.location.url, error.message);
   }
 
   RoleContext context_;

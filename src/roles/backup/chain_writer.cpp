@@ -15,7 +15,9 @@ constexpr int kMaxTaskAttemptCount = 3;
 
 Task<Error> ChainWriter::write_manifests() {
   Runtime& runtime = context_.role.runtime;
-  for (bool has_gap = !context_.manifest.has_value();;) {
+  const Status shortening = co_await write_shortened_windows();
+  CIRRUS_CO_RETURN_IF_ERROR(shortening);
+  for (bool has_gap = !context_.can_continue_chain();;) {
     co_await sleep_for(std::max<Duration>(next_manifest_time_ - runtime.get_time(), 0s));
     next_manifest_time_ = runtime.get_time() + context_.options.manifest_interval;
     Task<Result<Manifest>> build = has_gap ? build_first_manifest() : build_next_manifest();
@@ -31,6 +33,24 @@ Task<Error> ChainWriter::write_manifests() {
     const Status status = co_await commit_manifest(*std::move(manifest));
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
+}
+
+// A full store may have space for a manifest without versions, but not for the next objects.
+Task<Status> ChainWriter::write_shortened_windows() {
+  if (!context_.can_continue_chain()) co_return Status();
+  Manifest manifest = continue_chain(context_.get_manifest());
+  manifest.history = context_.get_manifest().history;
+  const SequenceNumber first_sequence =
+      find_first_needed_sequence(manifest.sequence, manifest.state);
+  manifest.state = context_.compute_state();
+  if (find_first_needed_sequence(manifest.sequence, manifest.state) == first_sequence) {
+    co_return Status();
+  }
+  const Status status = co_await repository_.write_manifest(manifest, context_.manifest);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  context_.manifest = std::move(manifest);
+  ++context_.next_sequence;
+  co_return Status();
 }
 
 Task<Result<Manifest>> ChainWriter::build_first_manifest() {
@@ -51,6 +71,7 @@ Task<Result<Manifest>> ChainWriter::build_first_manifest() {
     }
     Manifest manifest = restart_chain(context_.manifest, follower.get_position(), sample,
                                       describe_streams(follower.get_metadata()));
+    manifest.sequence = context_.next_sequence;
     manifest.history = make_history_mark(get_view().state);
     co_return manifest;
   }
@@ -179,8 +200,21 @@ Task<Status> ChainWriter::write_revocations() {
 }
 
 Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
+  CIRRUS_CO_RETURN_IF_ERROR(context_.check_ownership());
+  CIRRUS_ASSERT(manifest.sequence == context_.next_sequence);
   const Status revocation_status = co_await write_revocations();
   CIRRUS_CO_RETURN_IF_ERROR(revocation_status);
+  std::vector<LostSpan>& lost_spans = context_.pending_changes.lost_spans;
+  const auto applied_span_count = std::ssize(lost_spans);
+  context_.apply_pending_changes(manifest.state);
+  manifest.state.run_id = context_.configuration.run_id;
+  manifest.state.retention = context_.configuration.retention;
+  if (!manifest.state.running_pass.has_value()) {
+    // A lost object may have ended the pass.
+    manifest.page_objects.clear();
+    copier_.reset();
+    context_.snapshot_error.reset();
+  }
   // Retention can delete only what precedes a pass.
   if (is_pass_due(
           manifest, context_.options.min_snapshot_interval,
@@ -189,10 +223,12 @@ Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   finish_manifest(manifest);
-  if (retention_.has_value()) retention_->update_state(manifest.state);
-  const Status status = co_await repository_.write_manifest(manifest);
+  const Status status = co_await repository_.write_manifest(manifest, context_.manifest);
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  lost_spans.erase(lost_spans.begin(), lost_spans.begin() + applied_span_count);
   context_.manifest = std::move(manifest);
+  ++context_.next_sequence;
+  context_.has_written_manifest = true;
   context_.progress_time = context_.role.runtime.get_time();
   context_.chain_error.reset();
 
@@ -205,7 +241,6 @@ Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
     context_.role.runtime.log(Severity::info, "backup_pass_completed", "at version {}",
                               context_.get_manifest().end_version);
   }
-  if (!retention_.has_value()) retention_.emplace(context_, repository_);
   co_return Status();
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "backup/repository.h"
 #include "backup/revocation_objects.h"
 #include "cluster/streams/stream_cursor.h"
 #include "roles/backup/delta_translator.h"
-#include "roles/backup/retention.h"
 #include "roles/backup/snapshot_copier.h"
 
 namespace cirrus::backup {
@@ -24,6 +24,7 @@ class ChainWriter {
   Task<Result<Manifest>> build_first_manifest();
   Task<Result<Manifest>> build_next_manifest();
   Task<Status> commit_manifest(Manifest manifest);
+  Task<Status> write_shortened_windows();
   Task<Status> read_deltas(Version end_version, DeltaTranslator& translator);
   Task<Status> copy_mutations(Manifest& manifest, std::vector<StreamAssignment> streams);
   Task<Result<CopyMutationsReply>> run_mutation_task(size_t index, CopyMutationsRequest request);
@@ -43,7 +44,6 @@ class ChainWriter {
   std::deque<StreamEntry> unused_deltas_;  // Up to `delta_position_`.
 
   std::optional<SnapshotCopier> copier_;
-  std::optional<Retention> retention_;
   RevocationWriter revocations_;
   uint64_t revocation_checksum_ = 0;  // Of the node's list when the store last had all of it.
 };

@@ -1,10 +1,24 @@
 #include "roles/backup/manager.h"
 
 #include "backup/chain_rules.h"
+#include "backup/lost_spans.h"
 #include "base/probe.h"
 #include "roles/backup/chain_writer.h"
 
 namespace cirrus::backup {
+namespace {
+
+constexpr Duration kSuspendedReadInterval = 5s;
+
+// Whether `newest` is `known`, or its successor from a write that has seemed to fail.
+bool is_continuation(const std::optional<Manifest>& known, std::optional<Manifest> newest) {
+  if (!known.has_value() || !newest.has_value()) return false;
+  if (newest->sequence == known->sequence + 1) return check_succession(*known, *newest).is_ok();
+  newest->store_id = known->store_id;
+  return serialize(*newest) == serialize(*known);
+}
+
+}  // namespace
 
 Manager::Manager(RoleContext context, const BackupOptions& options,
                  BackupConfiguration configuration)
@@ -31,15 +45,38 @@ Task<> Manager::run_sessions() {
 }
 
 Task<Error> Manager::run_session() {
-  const Result<Repository> repository = co_await Repository::open_destination(
-      context_.role.runtime, context_.configuration.destination);
-  CIRRUS_CO_RETURN_IF_ERROR(repository);
-  Result<std::optional<Manifest>> manifest = co_await repository->read_newest_manifest();
-  CIRRUS_CO_RETURN_IF_ERROR(manifest);
-  context_.manifest = *std::move(manifest);
+  if (!repository_.has_value()) {
+    Result<Repository> opened = co_await Repository::open_destination(
+        context_.role.runtime, context_.configuration.destination);
+    CIRRUS_CO_RETURN_IF_ERROR(opened);
+    repository_ = *std::move(opened);
+  }
+  const Repository& repository = *repository_;
+  const Status status = co_await read_chain_end(repository);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   has_read_store_ = true;
-  ChainWriter writer(context_, *repository);
+  if (const Status ownership = context_.check_ownership(); !ownership.is_ok()) {
+    co_await sleep_for(kSuspendedReadInterval);
+    co_return ownership.get_error();
+  }
+  ChainWriter writer(context_, repository);
   co_return co_await writer.write_manifests();
+}
+
+Task<Status> Manager::read_chain_end(const Repository& repository) {
+  Result<ChainEnd> end = co_await repository.find_chain_end();
+  CIRRUS_CO_RETURN_IF_ERROR(end);
+  const bool is_continued = is_continuation(context_.manifest, end->manifest);
+  if (!is_continued) {
+    retention_.reset();
+    audit_.reset();
+    context_.pending_changes = {};
+  }
+  context_.manifest = std::move(end->manifest);
+  context_.next_sequence = end->next_sequence;
+  if (!retention_.has_value()) retention_.emplace(context_, repository);
+  if (!audit_.has_value()) audit_.emplace(context_, repository);
+  co_return co_await audit_->check_oldest_manifests();
 }
 
 BackupProgress Manager::get_progress() const {
@@ -47,6 +84,10 @@ BackupProgress Manager::get_progress() const {
   constexpr Duration kMaxManifestDelay = 5s;
   const Duration stall_duration = context_.role.runtime.get_time() - context_.progress_time;
   BackupProgress progress{.error = context_.chain_error};
+  if (const Status ownership = context_.check_ownership(); !ownership.is_ok()) {
+    progress.is_suspended = true;
+    progress.error = ownership.get_error();
+  }
   if (!progress.error.has_value()) progress.error = context_.snapshot_error;
   if (!progress.error.has_value()) progress.error = context_.retention_error;
   if (!progress.error.has_value() &&
@@ -58,31 +99,52 @@ BackupProgress Manager::get_progress() const {
   }
   // The windows are unknown. The lag is at least the age of this manager, so its alert can fire.
   if (!has_read_store_) progress.lag = stall_duration;
-  if (!context_.manifest.has_value()) return progress;
-
-  ChainState state = context_.manifest->state;
-  if (state.announced_first_pass.has_value()) shorten_windows(state, *state.announced_first_pass);
-  for (const Window& window : state.windows) progress.windows.push_back(window.get_bounds());
-  if (!state.windows.empty()) {
-    // The cluster's time may be unknown, or may stand still after a backward step.
-    const UnixTime time = context_.sampler.find_cluster_time().value_or(0s) + state.time_shift;
-    progress.lag = std::max(time - state.windows.back().latest_time, stall_duration);
-  }
-  progress.is_window_open = state.completed_pass.has_value();
-  if (state.running_pass.has_value()) progress.snapshot_bytes = state.running_pass->byte_count;
+  if (has_read_store_ && context_.manifest.has_value()) add_windows(progress);
   return progress;
 }
 
+void Manager::add_windows(BackupProgress& progress) const {
+  ChainState state = context_.compute_state();
+  if (state.announced_first_pass.has_value()) shorten_windows(state, *state.announced_first_pass);
+  const std::vector<Window> windows = list_restorable_windows(state);
+  for (const Window& window : windows) progress.windows.push_back(window.get_bounds());
+  if (!windows.empty()) {
+    // The cluster's time may be unknown, or may stand still after a backward step.
+    const UnixTime time = context_.sampler.find_cluster_time().value_or(0s) + state.time_shift;
+    progress.lag = std::max(time - windows.back().latest_time,
+                            context_.role.runtime.get_time() - context_.progress_time);
+  }
+  const LostSpan* span = find_open_span(state);
+  if (span != nullptr && !progress.error.has_value()) {
+    progress.error =
+        make_error(ErrorCode::not_restorable,
+                   "{}; new commits are restorable after the next snapshot pass", span->cause);
+  }
+  progress.is_window_open = state.completed_pass.has_value() && span == nullptr &&
+                            !windows.empty() && context_.has_written_manifest &&
+                            context_.can_continue_chain() && !progress.is_suspended;
+  if (state.running_pass.has_value() && !progress.is_suspended) {
+    progress.snapshot_bytes = state.running_pass->byte_count;
+  }
+}
+
 RoleHealth Manager::get_health() const {
-  return {.kind = RoleKind::backup,
-          .service = kBackupService,
-          .retained_version = context_.manifest.has_value() ? context_.manifest->end_version : 0};
+  RoleHealth health{.kind = RoleKind::backup, .service = kBackupService};
+  if (context_.manifest.has_value()) health.retained_version = context_.manifest->end_version;
+  // A suspended backup resumes with a new pass, so it needs no logs.
+  if (!context_.check_ownership().is_ok()) {
+    health.retained_version = std::numeric_limits<Version>::max();
+  }
+  return health;
 }
 
 std::vector<Metric> Manager::get_metrics() const {
   const BackupProgress progress = get_progress();
-  std::vector<Metric> metrics{make_metric("window_open", progress.is_window_open),
-                              make_metric("snapshot_bytes", progress.snapshot_bytes.value_or(0))};
+  std::vector<Metric> metrics{
+      make_metric("window_open", progress.is_window_open),
+      make_metric("failing", progress.error.has_value() && !progress.is_suspended),
+      make_metric("suspended", progress.is_suspended),
+      make_metric("snapshot_bytes", progress.snapshot_bytes.value_or(0))};
   if (progress.lag.has_value()) metrics.push_back({"lag_seconds", to_seconds(*progress.lag)});
   return metrics;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "roles/backup/manager_context.h"
+#include "roles/backup/chain_audit.h"
+#include "roles/backup/retention.h"
 
 namespace cirrus::backup {
 
@@ -19,9 +20,15 @@ class Manager final : public Role {
  private:
   Task<> run_sessions();
   Task<Error> run_session();
+  Task<Status> read_chain_end(const Repository& repository);
+  void add_windows(BackupProgress& progress) const;
 
   ManagerContext context_;
   bool has_read_store_ = false;
+  std::optional<Repository> repository_;
+  // These two outlast the failures of the writer, and begin again if the chain has changed.
+  std::optional<Retention> retention_;
+  std::optional<ChainAudit> audit_;
   TaskGroup tasks_;
 };
 

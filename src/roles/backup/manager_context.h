@@ -1,10 +1,19 @@
 #pragma once
 
+#include "backup/chain_ownership.h"
 #include "roles/backup/backup_options.h"
 #include "roles/backup/task_dispatcher.h"
 #include "roles/backup/time_sampler.h"
 
 namespace cirrus::backup {
+
+// What retention and the audit have decided about the chain, for its next manifest.
+struct PendingChanges {
+  std::optional<CompletedPass> chosen_pass;
+  std::optional<CompletedPass> first_pass;  // It was announced at least one interval ago.
+  SequenceNumber oldest_sequence = 0;
+  std::vector<LostSpan> lost_spans;
+};
 
 // What the parts of one backup manager share. It outlives their sessions with the store.
 struct ManagerContext {
@@ -16,6 +25,10 @@ struct ManagerContext {
 
   // The newest manifest that is known to be durable.
   std::optional<Manifest> manifest;
+  // That of the next manifest. It skips any damaged ones after `manifest`.
+  SequenceNumber next_sequence = 0;
+  PendingChanges pending_changes;
+  bool has_written_manifest = false;
   // When this manager started, or last wrote a manifest.
   Instant progress_time = role.runtime.get_time();
   // The last failure of each kind of work, until that succeeds again.
@@ -29,9 +42,20 @@ struct ManagerContext {
     return *manifest;
   }
 
-  TaskContext make_task_context() const {
-    return {configuration.destination, get_manifest().sequence + 1};
+  TaskContext make_task_context() const { return {configuration.destination, next_sequence}; }
+
+  // Fails unless this cluster may write to the store, and delete from it.
+  Status check_ownership() const {
+    return check_chain_ownership(role.views.get()->state.history.lineage, configuration, manifest);
   }
+
+  // Whether the next manifest may continue the versions of `manifest`, if the logs have them.
+  bool can_continue_chain() const;
+  bool is_restore_running() const;
+
+  void apply_pending_changes(ChainState& state) const;
+  // Returns the state of `manifest` with the pending changes. Requires: `manifest` is set.
+  ChainState compute_state() const;
 };
 
 }  // namespace cirrus::backup

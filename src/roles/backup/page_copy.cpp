@@ -7,6 +7,16 @@ constexpr Duration kPageTimeout = 3s;
 // A task ends after this many manifest intervals, so that its pages arrive within kMaxPageDelay.
 constexpr int kTaskIntervalCount = 4;
 
+// It also records an upload whose task is cancelled.
+struct UploadTimer {
+  Runtime& runtime;
+  ObjectSizeLimit& size_limit;
+  size_t byte_count = 0;
+  Instant start_time = runtime.get_time();
+
+  ~UploadTimer() { size_limit.record_upload(byte_count, runtime.get_time() - start_time); }
+};
+
 void add_rows(const KeyValueList& rows, DataObjectBuilder& builder) {
   KeyValueList block;
   for (auto row = rows.begin(); row != rows.end(); block.clear()) {
@@ -44,7 +54,8 @@ Task<Result<FetchPageReply>> fetch_page(RoleContext context, FetchPageRequest re
 }
 
 Task<Result<PageObject>> copy_pages(RoleContext context, const BackupOptions& options,
-                                    const Repository& repository, CopyPagesRequest request) {
+                                    const Repository& repository, ObjectSizeLimit& size_limit,
+                                    CopyPagesRequest request) {
   const KeyRange& range = request.range;
   if (range.is_empty() || range.end > kAbsoluteKeyEnd) {
     co_return make_error(ErrorCode::invalid_argument, "{} has no absolute keys", range.to_string());
@@ -67,10 +78,11 @@ Task<Result<PageObject>> copy_pages(RoleContext context, const BackupOptions& op
     result.range.end = skip_outcome_bucket(page->end_key, range.end);
     result.newest_version = std::max(result.newest_version, page->version);
     table.pages.push_back({result.range.end, page->version});
-  } while (result.range.end < range.end && builder.get_byte_size() < options.object_bytes &&
+  } while (result.range.end < range.end && builder.get_byte_size() < size_limit.get_bytes() &&
            runtime.get_time() < deadline);
 
   builder.add_block(kNoTenant, serialize(table));
+  const UploadTimer timer{runtime, size_limit, builder.get_byte_size()};
   Result<DataObject> object =
       co_await builder.write_object(repository, request.context.sequence, "pages");
   CIRRUS_CO_RETURN_IF_ERROR(object);

@@ -4,6 +4,7 @@
 #include "cluster/role.h"
 #include "protocol/shard_messages.h"
 #include "roles/backup/backup_options.h"
+#include "roles/backup/object_size_limit.h"
 #include "roles/backup/task_messages.h"
 
 namespace cirrus::backup {
@@ -14,6 +15,7 @@ Task<Result<FetchPageReply>> fetch_page(RoleContext context, FetchPageRequest re
 
 // Reads pages from the storage nodes, which pace them, and writes them as one object.
 Task<Result<PageObject>> copy_pages(RoleContext context, const BackupOptions& options,
-                                    const Repository& repository, CopyPagesRequest request);
+                                    const Repository& repository, ObjectSizeLimit& size_limit,
+                                    CopyPagesRequest request);
 
 }  // namespace cirrus::backup

@@ -1,8 +1,8 @@
 #include "roles/backup/retention.h"
 
 #include "backup/chain_rules.h"
+#include "backup/lost_spans.h"
 #include "base/probe.h"
-#include "protocol/restore_leases.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::backup {
@@ -11,6 +11,8 @@ namespace {
 // It leaves threads or connections of the store for the manifests.
 constexpr size_t kConcurrentDeletionCount = 4;
 constexpr size_t kListedNameCount = 1000;
+// A delayed task may create an object after the deletion of its sequence number.
+constexpr SequenceNumber kLateObjectSequenceCount = 1000;
 
 }  // namespace
 
@@ -19,26 +21,28 @@ Retention::Retention(ManagerContext& context, const Repository& repository)
   tasks_.spawn(run_periodically());
 }
 
-void Retention::update_state(ChainState& state) const {
-  if (chosen_pass_.has_value() &&
-      chosen_pass_->last_sequence >
-          state.announced_first_pass.value_or(CompletedPass()).last_sequence) {
-    state.announced_first_pass = chosen_pass_;
-  }
-  // An interrupted restore must find its version in a window again.
-  if (first_pass_.has_value() && !is_restore_running()) shorten_windows(state, *first_pass_);
-  state.oldest_sequence = std::max(state.oldest_sequence, oldest_sequence_);
-}
-
 Task<> Retention::run_periodically() {
-  oldest_sequence_ = context_.get_manifest().state.oldest_sequence;
+  PendingChanges& changes = context_.pending_changes;
+  while (!context_.manifest.has_value() || !context_.check_ownership().is_ok()) {
+    co_await sleep_for(context_.options.manifest_interval);
+  }
+  changes.oldest_sequence = context_.get_manifest().state.oldest_sequence;
   while (true) {
-    const SequenceNumber end_sequence = find_first_needed_sequence(context_.get_manifest());
-    const std::optional<CompletedPass> announced_pass =
-        context_.get_manifest().state.announced_first_pass;
+    const Manifest& manifest = context_.get_manifest();
+    SequenceNumber end_sequence = find_first_needed_sequence(manifest.sequence, manifest.state);
+    std::optional<CompletedPass> announced_pass = manifest.state.announced_first_pass;
     const Status choice = co_await choose_first_pass();
     co_await sleep_for(context_.options.retention_interval);
-    first_pass_ = announced_pass;
+    if (is_store_full()) announced_pass = context_.compute_state().announced_first_pass;
+    if (announced_pass.value_or(CompletedPass()).last_sequence >
+        changes.first_pass.value_or(CompletedPass()).last_sequence) {
+      changes.first_pass = announced_pass;
+    }
+    if (const ChainState state = context_.compute_state();
+        is_store_full() && !state.windows.empty()) {
+      CIRRUS_PROBE("retention runs in a full store");
+      end_sequence = state.windows.front().first_pass.first_sequence;
+    }
     const Status deletion = co_await delete_objects_before(end_sequence);
     const Status& status = choice.is_ok() ? deletion : choice;
     context_.retention_error.reset();
@@ -48,56 +52,105 @@ Task<> Retention::run_periodically() {
   }
 }
 
+bool Retention::is_store_full() const {
+  const auto is_full = [](const std::optional<Error>& error) {
+    return error.has_value() && error->code == ErrorCode::disk_full;
+  };
+  return is_full(context_.chain_error) || is_full(context_.snapshot_error);
+}
+
 // Finds the newest pass from which every moment within the retention can be restored.
 Task<Status> Retention::choose_first_pass() {
-  const std::vector<Window> windows = context_.get_manifest().state.windows;
-  if (windows.empty()) co_return Status();
-  const UnixTime time = windows.back().latest_time - context_.configuration.retention;
+  const ChainState state = context_.compute_state();
+  const std::vector<Window> restorable_windows = list_restorable_windows(state);
+  if (restorable_windows.empty()) co_return Status();
+  const Window& last_window = restorable_windows.back();
+  UnixTime time = last_window.latest_time;
+  if (is_store_full()) {
+    // No window grows, so only this lower bound of the current time lets their versions age.
+    const Duration stall_duration = context_.role.runtime.get_time() - context_.progress_time;
+    time = context_.get_manifest().get_end_time() + stall_duration;
+  }
+  time = std::min<UnixTime>(time - context_.configuration.retention, last_window.latest_time - 1us);
+
+  // A pass with a lost object is kept too, while the retention includes its versions.
   const auto window = std::ranges::find_if(
-      windows, [time](const Window& candidate) { return candidate.latest_time > time; });
-  CIRRUS_ASSERT(window != windows.end(), "the retention is not positive");
-  chosen_pass_ = window->first_pass;
+      state.windows, [time](const Window& candidate) { return candidate.latest_time > time; });
+  CIRRUS_ASSERT(window != state.windows.end());
+  std::optional<CompletedPass>& chosen_pass = context_.pending_changes.chosen_pass;
+  if (window->first_pass.last_sequence > chosen_pass.value_or(CompletedPass()).last_sequence) {
+    chosen_pass = window->first_pass;
+  }
   if (window->first_pass.end.time > time) co_return Status();
 
   Result<Manifest> manifest = co_await repository_.find_manifest(
       *window, [time](const Manifest& probed) { return probed.get_end_time() > time; });
   if (manifest.is_ok()) manifest = co_await repository_.read_manifest(manifest->sequence - 1);
+  // The audit reports a lost manifest, and a later round passes it.
+  if (!manifest.is_ok() && is_damage(manifest.get_error())) co_return Status();
   CIRRUS_CO_RETURN_IF_ERROR(manifest);
-  chosen_pass_ = manifest->state.completed_pass;
+  chosen_pass = manifest->state.completed_pass;
   co_return Status();
 }
 
-// Data objects are found by a listing, which includes those of tasks that no manifest has used.
 Task<Status> Retention::delete_objects_before(SequenceNumber end_sequence) {
-  if (oldest_sequence_ >= end_sequence) co_return Status();
-  CIRRUS_PROBE("retention deletes objects of a backup");
+  SequenceNumber& oldest_sequence = context_.pending_changes.oldest_sequence;
+  while (oldest_sequence < end_sequence) {
+    CIRRUS_PROBE("retention deletes objects of a backup");
+    const SequenceNumber step_end = std::min(end_sequence, oldest_sequence + kListedNameCount);
+    Status status = co_await delete_manifests(oldest_sequence, step_end);
+    if (status.is_ok()) status = co_await delete_data_objects(oldest_sequence, step_end);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    oldest_sequence = step_end;
+  }
+  co_return Status();
+}
+
+// Another store at this URL would have manifests with the same names. Those that the newest
+// manifest still lists are deleted in order.
+Task<Status> Retention::delete_manifests(SequenceNumber first_sequence,
+                                         SequenceNumber end_sequence) {
+  for (SequenceNumber sequence = first_sequence; sequence < end_sequence;) {
+    const Manifest& newest = context_.get_manifest();
+    const bool is_listed = end_sequence > find_first_needed_sequence(newest.sequence, newest.state);
+    std::vector<std::string> names;
+    while (sequence < end_sequence && names.size() < (is_listed ? 1 : kConcurrentDeletionCount)) {
+      names.push_back(make_manifest_name(sequence++));
+    }
+    const Status status = co_await delete_objects(std::move(names));
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
+// A listing includes the objects of tasks that no manifest has used. It skips most earlier names,
+// which a versioned bucket keeps as deletion markers.
+Task<Status> Retention::delete_data_objects(SequenceNumber first_sequence,
+                                            SequenceNumber end_sequence) {
   const std::string end_name = make_data_name_prefix(end_sequence);
-  while (true) {
-    auto names =
-        co_await repository_.get_store().list_objects(std::string(kDataPrefix), kListedNameCount);
+  std::string start_after =
+      make_data_name_prefix(first_sequence - std::min(first_sequence, kLateObjectSequenceCount));
+  while (start_after < end_name) {
+    auto names = co_await repository_.get_store().list_objects(std::string(kDataPrefix),
+                                                               start_after, kListedNameCount);
     CIRRUS_CO_RETURN_IF_ERROR(names);
+    start_after = names->size() < kListedNameCount ? end_name : names->back();
     std::erase_if(*names,
                   [&](const std::string& name) { return !is_data_name(name) || name >= end_name; });
-    if (names->empty()) break;
     const Status status = co_await delete_objects(*std::move(names));
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
-  while (oldest_sequence_ < end_sequence) {
-    std::vector<std::string> names;
-    while (names.size() < std::min<size_t>(kListedNameCount, end_sequence - oldest_sequence_)) {
-      names.push_back(make_manifest_name(oldest_sequence_ + names.size()));
-    }
-    const Status status = co_await delete_objects(names);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    oldest_sequence_ += names.size();
-  }
   co_return Status();
 }
 
-// Fails with operation_cancelled once a restore is running.
+// Fails with operation_cancelled once a restore is running, or the backup is suspended.
 Task<Status> Retention::delete_objects(std::vector<std::string> names) {
+  const Status identity = co_await repository_.check_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(identity);
   while (!names.empty()) {
-    if (is_restore_running()) co_return Error{ErrorCode::operation_cancelled, {}};
+    if (context_.is_restore_running() || !context_.check_ownership().is_ok()) {
+      co_return Error{ErrorCode::operation_cancelled, {}};
+    }
     std::vector<Task<Status>> deletions;
     for (; !names.empty() && deletions.size() < kConcurrentDeletionCount; names.pop_back()) {
       deletions.push_back(repository_.get_store().delete_object(names.back()));
@@ -106,11 +159,6 @@ Task<Status> Retention::delete_objects(std::vector<std::string> names) {
     for (const Status& status : statuses) CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
-}
-
-bool Retention::is_restore_running() const {
-  const Metadata& metadata = context_.role.metadata.get_metadata();
-  return is_store_leased(metadata, context_.configuration.destination.store_id);
 }
 
 }  // namespace cirrus::backup

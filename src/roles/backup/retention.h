@@ -10,27 +10,26 @@ namespace cirrus::backup {
 // and their objects are deleted. So a version that a status lists stays restorable for that long,
 // even if the manager has not yet learned of the newest manifest.
 //
+// A full store takes no manifest. Only the status then announces the pass, and the deletion begins
+// with the oldest manifest, whose absence tells a later manager that its pass is gone.
+//
 // Invariant: it deletes nothing that a window or the running pass needs, and nothing at all while a
 // restore of this backup has a lease. The last window is never removed.
 class Retention {
  public:
   Retention(ManagerContext& context, const Repository& repository);
 
-  // Records the results so far in the state of the next manifest.
-  void update_state(ChainState& state) const;
-
  private:
   Task<> run_periodically();
   Task<Status> choose_first_pass();
   Task<Status> delete_objects_before(SequenceNumber end_sequence);
+  Task<Status> delete_manifests(SequenceNumber first_sequence, SequenceNumber end_sequence);
+  Task<Status> delete_data_objects(SequenceNumber first_sequence, SequenceNumber end_sequence);
   Task<Status> delete_objects(std::vector<std::string> names);
-  bool is_restore_running() const;
+  bool is_store_full() const;
 
   ManagerContext& context_;
   const Repository& repository_;
-  std::optional<CompletedPass> chosen_pass_;
-  std::optional<CompletedPass> first_pass_;  // It was announced at least one interval ago.
-  SequenceNumber oldest_sequence_ = 0;
   TaskGroup tasks_;
 };
 

@@ -50,7 +50,8 @@ Task<Result<PageObject>> Worker::handle_copy_pages(CopyPagesRequest request) {
   Semaphore::Permit permit(page_permits_, 1);
   const Result<Repository> repository = co_await begin_task(permit, request.context.destination);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
-  co_return co_await copy_pages(context_, options_, *repository, std::move(request));
+  co_return co_await copy_pages(context_, options_, *repository, page_object_limit_,
+                                std::move(request));
 }
 
 Task<Result<CopyMutationsReply>> Worker::handle_copy_mutations(CopyMutationsRequest request) {

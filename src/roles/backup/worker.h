@@ -3,6 +3,7 @@
 #include "backup/repository.h"
 #include "cluster/role.h"
 #include "roles/backup/backup_options.h"
+#include "roles/backup/object_size_limit.h"
 #include "roles/backup/task_messages.h"
 #include "rpc/service.h"
 #include "runtime/semaphore.h"
@@ -36,6 +37,7 @@ class Worker {
   RoleContext context_;
   const BackupOptions& options_;
   std::optional<Repository> repository_;
+  ObjectSizeLimit page_object_limit_{options_.object_bytes};
   Semaphore mutation_permits_{kMaxMutationTaskCount};
   Semaphore page_permits_{kMaxPageTaskCount};
 };

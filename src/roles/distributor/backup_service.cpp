@@ -77,6 +77,7 @@ Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest 
     return !check_restore_continues(context_.metadata.get_metadata(), restore, incarnation).is_ok();
   });
   redact_secrets(status.configuration);
+  status.lineage = state.history.lineage;
   if (!status.configuration.has_value()) co_return status;
   Result<BackupProgress> progress = co_await context_.transport.call(
       {context_.node.address, kBackupService}, BackupProgressRequest{});
@@ -95,6 +96,12 @@ Task<Result<TenantSample>> BackupService::handle_sample_tenant(SampleTenantReque
 
 Task<Result<rpc::Empty>> BackupService::handle_relay_configuration(
     RelayConfigurationRequest relay) {
+  // A destination that only the command's machine can use must not replace a working one.
+  if (const auto backup = relay.request.backup_change.value_or(BackupChange()).configuration) {
+    const Result<rpc::Empty> probe = co_await context_.transport.call(
+        {context_.node.address, kBackupService}, ProbeBackupStoreRequest{backup->destination});
+    CIRRUS_CO_RETURN_IF_ERROR(probe);
+  }
   auto call = context_.transport.call({context_.views.get()->controller, kControllerService},
                                       relay.request);
   const Result<ClusterConfiguration> configuration = co_await call.get_result(kRelayTimeout);

@@ -68,6 +68,8 @@ Task<> BackupChecker::run_phases() {
       violations_.add_if_error("tenant command",
                                co_await check_random_tenant_command(database_, tenant, random_));
     }
+    if (has_store_faults_ && random_.draw_boolean(0.2)) co_await interrupt_store();
+    if (has_store_faults_ && random_.draw_boolean(0.1)) co_await lose_recent_objects();
     const bool should_pause = random_.draw_boolean(0.05);
     if (should_pause) violations_.add_if_error("backup stop", co_await client_.stop_backup());
     co_await sleep_for(random_.draw_duration(0s, 6s));
@@ -104,6 +106,43 @@ Task<> BackupChecker::inject_store_faults() {
     co_await sleep_for(random_.draw_duration(0s, 8s));
     faults = {};
   }
+}
+
+// No command runs meanwhile, because it would rightly fail.
+Task<> BackupChecker::interrupt_store() {
+  const std::shared_ptr<SimulatedObjectStore> store = world_.get_object_store(kUrl);
+  ObjectStoreFaults& faults = store->get_faults();
+  faults.is_unmounted = random_.draw_boolean();
+  if (!faults.is_unmounted) faults.capacity_bytes = store->count_stored_bytes();
+  co_await sleep_for(random_.draw_duration(0s, random_.draw_boolean() ? 200ms : 10s));
+  faults.is_unmounted = false;
+  faults.capacity_bytes.reset();
+}
+
+// Returns once the backup has repaired the loss, after which each listed version must be
+// restorable.
+Task<> BackupChecker::lose_recent_objects() {
+  const auto repository =
+      co_await backup::Repository::open_existing(process_.get_runtime(), store_);
+  if (!repository.is_ok()) co_return;
+  const Result<backup::ChainEnd> end = co_await repository->find_chain_end();
+  if (!end.is_ok()) co_return;
+  const backup::Manifest newest = end->manifest.value_or(backup::Manifest());
+  const std::vector<const backup::DataObject*> data_objects = list_data_objects(newest);
+  if (data_objects.empty()) co_return;
+  const std::string name = random_.draw_boolean() ? random_.draw_element(data_objects)->name
+                                                  : backup::make_manifest_name(newest.sequence);
+  std::map<std::string, Bytes>& objects = world_.get_object_store(kUrl)->get_objects();
+  objects.erase(name);
+  // Another manifest of that number may have other versions.
+  const auto is_repaired = [&](const RestorableWindow& window) {
+    return window.earliest_version > newest.end_version ||
+           (objects.contains(name) && window.latest_version > newest.end_version);
+  };
+  do {
+    co_await sleep_for(500ms);
+    co_await refresh_status();
+  } while (!status_.progress.is_window_open || !is_repaired(status_.progress.windows.back()));
 }
 
 Task<> BackupChecker::start_backup() {

@@ -30,6 +30,8 @@ class BackupChecker {
  private:
   Task<> run_phases();
   Task<> inject_store_faults();
+  Task<> interrupt_store();
+  Task<> lose_recent_objects();
   Task<> start_backup();
   Task<> refresh_status();
   Task<> restore_random_version(ModeledTenant& tenant);

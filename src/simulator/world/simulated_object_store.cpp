@@ -15,6 +15,12 @@ Task<Status> SimulatedObjectStore::delay_operation() {
   co_return make_error(faults_.error_code, "injected error of {}", url_);
 }
 
+uint64_t SimulatedObjectStore::count_stored_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [name, content] : objects_) byte_count += content.size();
+  return byte_count;
+}
+
 Task<Status> SimulatedObjectStore::create_object(std::string name, Bytes content) {
   const Status status = co_await delay_operation();
   if (!status.is_ok()) {
@@ -24,7 +30,11 @@ Task<Status> SimulatedObjectStore::create_object(std::string name, Bytes content
     }
     co_return status;
   }
-  const bool is_new = objects_.try_emplace(name, std::move(content)).second;
+  if (faults_.capacity_bytes.has_value() &&
+      count_stored_bytes() + content.size() > *faults_.capacity_bytes) {
+    co_return make_error(ErrorCode::disk_full, "{} is full", url_);
+  }
+  const bool is_new = get_visible_objects().try_emplace(name, std::move(content)).second;
   // The caller may crash after the creation has taken effect.
   co_await sleep_for(random_.draw_duration(100us, faults_.max_latency));
   if (is_new) co_return Status();
@@ -35,8 +45,8 @@ Task<Result<Bytes>> SimulatedObjectStore::read_object(std::string name, uint64_t
                                                       size_t size) {
   const Status status = co_await delay_operation();
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  const auto object = objects_.find(name);
-  if (object == objects_.end()) {
+  const auto object = get_visible_objects().find(name);
+  if (object == get_visible_objects().end()) {
     co_return make_error(ErrorCode::file_not_found, "{}/{} does not exist", url_, name);
   }
   Bytes content = object->second.substr(std::min<size_t>(offset, object->second.size()), size);
@@ -45,12 +55,14 @@ Task<Result<Bytes>> SimulatedObjectStore::read_object(std::string name, uint64_t
 }
 
 Task<Result<std::vector<std::string>>> SimulatedObjectStore::list_objects(std::string prefix,
+                                                                          std::string start_after,
                                                                           size_t max_count) {
   const Status status = co_await delay_operation();
   CIRRUS_CO_RETURN_IF_ERROR(status);
   std::vector<std::string> names;
-  for (auto object = objects_.lower_bound(prefix);
-       object != objects_.end() && object->first.starts_with(prefix) && names.size() < max_count;
+  const std::map<std::string, Bytes>& objects = get_visible_objects();
+  for (auto object = objects.upper_bound(std::max(prefix, start_after));
+       object != objects.end() && object->first.starts_with(prefix) && names.size() < max_count;
        ++object) {
     names.push_back(object->first);
   }
@@ -59,7 +71,7 @@ Task<Result<std::vector<std::string>>> SimulatedObjectStore::list_objects(std::s
 
 Task<Status> SimulatedObjectStore::delete_object(std::string name) {
   const Status status = co_await delay_operation();
-  if (status.is_ok()) objects_.erase(name);
+  if (status.is_ok()) get_visible_objects().erase(name);
   co_return status;
 }
 

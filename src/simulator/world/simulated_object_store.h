@@ -16,6 +16,10 @@ struct ObjectStoreFaults {
   ErrorCode error_code = ErrorCode::io_error;
   Duration max_delayed_creation = 2s;
   bool is_unresponsive = false;  // Every operation then fails after a timeout.
+  // Operations see an empty directory instead, as below a mount point. It accepts objects.
+  bool is_unmounted = false;
+  // A creation fails with disk_full if the objects would exceed this size.
+  std::optional<uint64_t> capacity_bytes;
 };
 
 // The objects of one URL, which all processes of a World share.
@@ -26,24 +30,30 @@ class SimulatedObjectStore final : public ObjectStore {
 
   Task<Status> create_object(std::string name, Bytes content) override;
   Task<Result<Bytes>> read_object(std::string name, uint64_t offset, size_t size) override;
-  Task<Result<std::vector<std::string>>> list_objects(std::string prefix,
+  Task<Result<std::vector<std::string>>> list_objects(std::string prefix, std::string start_after,
                                                       size_t max_count) override;
   Task<Status> delete_object(std::string name) override;
   const std::string& get_url() const override { return url_; }
 
   ObjectStoreFaults& get_faults() { return faults_; }
   std::map<std::string, Bytes>& get_objects() { return objects_; }
+  std::map<std::string, Bytes>& get_objects_below_mount() { return objects_below_mount_; }
+  uint64_t count_stored_bytes() const;
   uint64_t get_read_bytes() const { return read_bytes_; }
 
  private:
   // Waits for the latency of one operation, and returns its injected error.
   Task<Status> delay_operation();
+  std::map<std::string, Bytes>& get_visible_objects() {
+    return faults_.is_unmounted ? objects_below_mount_ : objects_;
+  }
 
   World& world_;
   std::string url_;
   Random random_;
   ObjectStoreFaults faults_;
   std::map<std::string, Bytes> objects_;
+  std::map<std::string, Bytes> objects_below_mount_;
   uint64_t read_bytes_ = 0;
 };
 

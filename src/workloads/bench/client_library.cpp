@@ -2,8 +2,6 @@
 
 #include <dlfcn.h>
 
-#include <thread>
-
 namespace cirrus::bench {
 namespace {
 
@@ -20,7 +18,9 @@ const char* resolve_symbols(void* handle, ClientLibrary& library) {
   resolve_symbol("fdb_select_api_version_impl", library.select_api_version_impl);
   resolve_symbol("fdb_setup_network", library.setup_network);
   resolve_symbol("fdb_run_network", library.run_network);
+  resolve_symbol("fdb_stop_network", library.stop_network);
   resolve_symbol("fdb_create_database", library.create_database);
+  resolve_symbol("fdb_database_destroy", library.database_destroy);
   resolve_symbol("fdb_database_open_tenant", library.database_open_tenant);
   resolve_symbol("fdb_database_create_transaction", library.database_create_transaction);
   resolve_symbol("fdb_tenant_create_transaction", library.tenant_create_transaction);
@@ -49,6 +49,11 @@ const char* resolve_symbols(void* handle, ClientLibrary& library) {
   return missing_name;
 }
 
+void release_thread(std::thread* thread) {
+  if (thread->joinable()) thread->detach();
+  delete thread;
+}
+
 }  // namespace
 
 Result<ClientLibrary> ClientLibrary::load(const std::string& path,
@@ -64,12 +69,18 @@ Result<ClientLibrary> ClientLibrary::load(const std::string& path,
   int number = library.select_api_version_impl(kApiVersion, kApiVersion);
   if (number == 0) number = library.setup_network();
   if (number == 0) {
-    std::thread(library.run_network).detach();
+    library.network_thread.reset(new std::thread(library.run_network), release_thread);
     number = library.create_database(cluster_file_path.c_str(), &library.database);
   }
   if (number == 0) return library;
+  library.close_database();
   return make_error(ErrorCode::invalid_argument, "{} cannot open {}: {}", path, cluster_file_path,
                     library.get_error(number));
+}
+
+void ClientLibrary::close_database() const {
+  if (database != nullptr) database_destroy(database);
+  if (network_thread != nullptr && stop_network() == 0) network_thread->join();
 }
 
 Status ClientLibrary::make_status(int number) const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "base/error.h"
 
@@ -29,14 +30,21 @@ struct ClientLibrary {
   // Converts an error number of the C API; 0 is success.
   Status make_status(int number) const;
 
+  // Also stops and joins the network thread, because FoundationDB leaves an exit undefined while it
+  // runs. No copy of the library may be used afterwards.
+  void close_database() const;
+
   Handle database = nullptr;
+  std::shared_ptr<std::thread> network_thread;
 
   // Each has the name of its C function, without "fdb_".
   const char* (*get_error)(int);
   int (*select_api_version_impl)(int, int);
   int (*setup_network)();
   int (*run_network)();
+  int (*stop_network)();
   int (*create_database)(const char*, Handle*);
+  void (*database_destroy)(Handle);
   int (*database_open_tenant)(Handle, Key, int, Handle*);
   int (*database_create_transaction)(Handle, Handle*);
   int (*tenant_create_transaction)(Handle, Handle*);

@@ -175,11 +175,12 @@ Samples make_samples() {
   add_messages<ChangeFeedRequest, TrimFeedsMessage, SampleTenantRequest>(samples);
   add_messages<TrafficSurgeMessage>(samples);
   add_messages<AddRevocationsRequest>(samples);
-  add_messages<BackupProgressRequest, BackupStatusRequest, RelayConfigurationRequest,
-               BeginRestoreRequest, RenewRestoreRequest, PublishRestoreRequest, AbortRestoreRequest,
-               ChangeTenantLockRequest, PurgeTenantsRequest, backup::CopyMutationsRequest,
-               backup::CopyPagesRequest, WallClockRequest, GetTimeToLiveRequest,
-               EnableExpiryRequest, ResumeExpiryRequest, backup::CopyTenantRequest>(samples);
+  add_messages<BackupProgressRequest, ProbeBackupStoreRequest, BackupStatusRequest,
+               RelayConfigurationRequest, BeginRestoreRequest, RenewRestoreRequest,
+               PublishRestoreRequest, AbortRestoreRequest, ChangeTenantLockRequest,
+               PurgeTenantsRequest, backup::CopyMutationsRequest, backup::CopyPagesRequest,
+               WallClockRequest, GetTimeToLiveRequest, EnableExpiryRequest, ResumeExpiryRequest,
+               backup::CopyTenantRequest>(samples);
   return samples;
 }
 

@@ -1,0 +1,191 @@
+// A window is listed only if it can be restored.
+
+#include "backup/verification.h"
+#include "restore/tenant_copy.h"
+#include "unit/backups/backup_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class BackupLoss : public BackupFixture {
+ protected:
+  void SetUp() override {
+    options.roles.backup->retention_interval = 2s;
+    start_cluster();
+  }
+
+  std::map<std::string, Bytes>& get_objects() { return get_store().get_objects(); }
+
+  void check_listed_windows(std::optional<size_t> expected_count = {}) {
+    wait_for_current_window();
+    const BackupProgress current = get_status().progress;
+    EXPECT_FALSE(current.error.has_value());
+    if (expected_count.has_value()) EXPECT_EQ(current.windows.size(), *expected_count);
+    for (const RestorableWindow& window : current.windows) check_window(window, 3);
+  }
+
+  backup::VerificationReport verify_store() {
+    const backup::Repository repository =
+        *cluster->run(backup::Repository::open_existing(get_database().get_runtime(), store));
+    backup::VerificationReport report;
+    EXPECT_EQ(describe(cluster->run(verify_backup(repository, report, [](const Error&) {}))), "ok");
+    return report;
+  }
+};
+
+TEST_F(BackupLoss, NothingIsWrittenBelowALostMountAndTheWindowContinues) {
+  start_backup();
+  run_for(500ms);
+  get_store().get_faults().is_unmounted = true;
+  run_for(5s);
+  EXPECT_EQ(describe(get_status().progress.error.value()), "backup_not_found");
+  EXPECT_TRUE(get_store().get_objects_below_mount().empty());
+  get_store().get_faults() = {};
+  check_listed_windows(1);
+}
+
+TEST_F(BackupLoss, AMountThatVanishesBetweenAnyTwoRequestsLeavesOnlyRestorableWindows) {
+  start_backup();
+  get_store().get_faults().max_latency = 100ms;
+  Random random(1);
+  for (int round = 0; round < 200 || get_store().get_objects_below_mount().empty(); ++round) {
+    get_store().get_faults().is_unmounted = round % 2 == 0;
+    run_for(random.draw_duration(100ms, 1s));
+  }
+  get_store().get_faults() = {};
+  // Several changes of the mount within one write can leave a hole, which the audit finds.
+  run_for(60s);
+  check_listed_windows();
+}
+
+TEST_F(BackupLoss, AnotherStoreAtTheUrlIsNeitherWrittenNorDeleted) {
+  start_backup(1s);
+  run_for(10500ms);
+  std::map<std::string, Bytes> foreign_objects = get_objects();
+  const backup::StoreAccess other{{"file:///other"}};
+  ASSERT_TRUE(
+      cluster->run(backup::Repository::open_or_create(get_database().get_runtime(), other, {}))
+          .is_ok());
+  foreign_objects["identity"] =
+      cluster->get_world().get_object_store(other.location.url)->get_objects().at("identity");
+  get_store().get_objects_below_mount() = foreign_objects;
+  get_store().get_faults().is_unmounted = true;
+  run_for(10s);
+  EXPECT_TRUE(get_store().get_objects_below_mount() == foreign_objects);
+}
+
+TEST_F(BackupLoss, TheChainContinuesFromTheLastManifestThatAFailoverHasKept) {
+  start_backup();
+  run_for(3500ms);
+  const std::map<std::string, Bytes> replica = get_objects();
+  run_for(20s);
+  get_objects() = replica;
+  run_for(2s);
+  // The logs may or may not have the lost versions.
+  check_listed_windows();
+  EXPECT_EQ(verify_store().problem_count, 0);
+}
+
+TEST_F(BackupLoss, ALostOlderManifestSplitsTheWindow) {
+  start_backup();
+  run_for(60s);
+  get_objects().erase(backup::make_manifest_name(10));
+  run_for(60s);
+  check_listed_windows(2);
+}
+
+TEST_F(BackupLoss, ALostObjectEndsTheWindowAndItsVersionsAreKeptForItsReturn) {
+  start_backup();
+  run_for(10s);
+  auto object = get_objects().extract(read_manifests().at(6).mutation_objects.at(0).name);
+  const Version version = read_manifests().at(8).end_version;
+  run_for(20s);
+  check_listed_windows(2);
+  EXPECT_EQ(get_status().progress.windows.front().latest_version,
+            read_manifests().at(5).end_version);
+  EXPECT_EQ(verify_store().problem_count, 1);
+  EXPECT_EQ(describe(restore_copy({version})), "file_not_found");
+
+  get_objects().insert(std::move(object));
+  EXPECT_EQ(check_restore(version), "ok");
+}
+
+TEST_F(BackupLoss, TheLossOfAllDataObjectsBeginsANewSnapshot) {
+  start_backup();
+  run_for(100s);
+  std::erase_if(get_objects(), [](const auto& entry) { return backup::is_data_name(entry.first); });
+  run_for(60s);
+  check_listed_windows(1);
+}
+
+TEST_F(BackupLoss, TheBackupAndItsVerificationPassADamagedNewestManifest) {
+  start_backup();
+  run_for(3s);
+  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).stop_backup())), "ok");
+  run_for(1s);
+  const std::vector<backup::Manifest> manifests = read_manifests();
+  get_objects().at(backup::make_manifest_name(manifests.back().sequence)).pop_back();
+  auto object = get_objects().extract(manifests.at(1).mutation_objects.at(0).name);
+  EXPECT_EQ(verify_store().problem_count, 2);
+
+  get_objects().insert(std::move(object));
+  start_backup();
+  check_listed_windows(2);
+}
+
+TEST_F(BackupLoss, AnExportWithoutItsLastManifestIsNotReplacedByTheEarlierOne) {
+  const auto run_export = [this] {
+    return describe(cluster->run(export_tenant(get_database(), "shop", store, progress)));
+  };
+  const auto run_import = [this] {
+    return describe(cluster->run(import_tenant(get_database(), store, "copy", {}, progress)));
+  };
+  ASSERT_EQ(run_export(), "ok");
+  ASSERT_EQ(run_export(), "ok");
+  get_objects().erase(backup::make_manifest_name(read_manifests().back().sequence));
+  EXPECT_EQ(run_import(), "file_not_found");
+  EXPECT_EQ(verify_store().problem_count, 1);
+
+  ASSERT_EQ(run_export(), "ok");
+  const Version version = progress.version;
+  EXPECT_EQ(run_import(), "ok");
+  EXPECT_EQ(describe(cluster->run(tenant->compare_copy(get_database(), "copy", version))), "ok");
+}
+
+class FullBackupStore : public BackupLoss {
+ protected:
+  void SetUp() override {
+    options.roles.backup->max_snapshot_interval = 5s;
+    BackupLoss::SetUp();
+    start_backup();
+    run_for(60s);
+    get_store().get_faults().capacity_bytes = get_store().count_stored_bytes();
+    run_for(10s);
+    ASSERT_EQ(describe(get_status().progress.error.value()), "disk_full");
+  }
+};
+
+TEST_F(FullBackupStore, AShorterRetentionFreesItAndTheBackupResumes) {
+  const uint64_t full_bytes = get_store().count_stored_bytes();
+  start_backup(15s);
+  run_for(10s);
+  EXPECT_LT(get_store().count_stored_bytes(), full_bytes * 3 / 4);
+  EXPECT_EQ(verify_store().problem_count, 0);
+  const RestorableWindow window = wait_for_current_window();
+  EXPECT_GE(window.latest_time - window.earliest_time, 15s);
+  EXPECT_EQ(check_restore(window.latest_version), "ok");
+}
+
+TEST_F(FullBackupStore, ANewManagerListsNothingThatWasDeletedWithoutAManifest) {
+  get_store().get_faults().capacity_bytes = 0;
+  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).start_backup(store, 1s))), "ok");
+  run_for(20s);
+  ASSERT_FALSE(get_objects().contains(backup::make_manifest_name(0)));
+  cluster->find_role(RoleKind::backup).crash();
+  while (get_status().progress.windows.empty()) run_for(10ms);
+  const std::vector<RestorableWindow> windows = get_status().progress.windows;
+  for (const RestorableWindow& window : windows) check_window(window, 1);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
