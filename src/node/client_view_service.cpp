@@ -37,6 +37,9 @@ ClientView make_client_view(const ClusterView& view) {
   add_jump(history.forced_timeline);
   std::ranges::for_each(history.retired_branches, add_jump);
   std::ranges::for_each(history.timelines, add_jump);
+  for (const Timeline& timeline : history.raised_timelines) {
+    client_view.skipped_versions.push_back({timeline.fork_version, timeline.start_version});
+  }
   if (view.state.accepted_loss_version != 0) {
     client_view.skipped_versions.push_back({0, view.state.accepted_loss_version});
   }

@@ -13,6 +13,15 @@ constexpr Duration kReportInterval = 5s;
 constexpr Duration kEpochSearchInterval = 2s;
 constexpr Duration kSearchInterval = 1s;
 
+// Whether a recovery has completed that has what `evidence` proves, or that an operator has forced.
+bool is_evidence_resolved(const HistoryEvidence& evidence, const ClusterView& view) {
+  const History& history = view.state.history;
+  const std::optional<LaterHistory>& later = evidence.later_history;
+  return view.get_generation().start_version > evidence.witnessed_point.timeline &&
+         (!later.has_value() || may_follow_history(later->position, history) ||
+          history.lineage.find_child(later->register_incarnation) != nullptr);
+}
+
 }  // namespace
 
 ClusterMembership::ClusterMembership(RoleContext context, const NodeOptions& options,
@@ -209,8 +218,19 @@ Task<> ClusterMembership::record_views() {
     } else {
       stored = identity_;
       co_await store(stored);
+      stored_evidence_ = stored.history_evidence;
+      records_stored_.notify_all();
     }
   }
+}
+
+Task<Result<rpc::Empty>> ClusterMembership::handle_store_evidence(
+    StoreHistoryEvidenceRequest request) {
+  co_await wait_until_joined();
+  identity_.history_evidence = std::move(request.evidence);
+  records_outdated_.notify_all();
+  while (stored_evidence_ != identity_.history_evidence) co_await records_stored_.wait();
+  co_return rpc::Empty{};
 }
 
 void ClusterMembership::apply_view(const ClusterView& view) {
@@ -218,6 +238,8 @@ void ClusterMembership::apply_view(const ClusterView& view) {
                 "a node of instance {:x} has a view of instance {:x}", identity_.instance_id,
                 view.state.instance_id);
   identity_.newest_generation = std::max(identity_.newest_generation, view.get_generation().id);
+  if (identity_.history_evidence && is_evidence_resolved(*identity_.history_evidence, view))
+    identity_.history_evidence.reset();
   if (!identity_.published_value || identity_.published_value->stamp < view.register_stamp ||
       have_histories_forked(identity_.published_value->state.history, view.state.history)) {
     identity_.published_value = get_published_value(view);

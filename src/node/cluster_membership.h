@@ -6,6 +6,7 @@
 #include "node/node.h"
 #include "node/node_identity.h"
 #include "node/revocation_list.h"
+#include "protocol/fork_messages.h"
 #include "roles/coordinator/coordinator.h"
 
 namespace cirrus::node {
@@ -30,6 +31,10 @@ class ClusterMembership {
   // Has the elector ask the coordinators of `state`, unless it has found a majority's nominee.
   void add_coordinator_contacts(const ClusterState& state);
 
+  // Returns what the disk has, which may trail get_identity().
+  const std::optional<HistoryEvidence>& get_stored_evidence() const { return stored_evidence_; }
+  Task<Result<rpc::Empty>> handle_store_evidence(StoreHistoryEvidenceRequest request);
+
  private:
   void adopt_restore_id(const Membership& membership);
   Task<> join_instance(uint64_t instance_id);
@@ -47,6 +52,7 @@ class ClusterMembership {
   RoleContext context_;
   const NodeOptions& options_;
   NodeIdentity identity_;
+  std::optional<HistoryEvidence> stored_evidence_ = identity_.history_evidence;
   Elector& elector_;
   Coordinator& coordinator_;
   RevocationList& revocations_;
@@ -55,6 +61,7 @@ class ClusterMembership {
   Instant last_report_time_;
   Condition joined_;
   Condition records_outdated_;
+  Condition records_stored_;
   TaskGroup tasks_;
 };
 

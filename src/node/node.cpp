@@ -102,6 +102,7 @@ class Node {
     coordinator_ = *std::move(coordinator);
     membership_.emplace(context_, options_, std::move(identity), elector_, *coordinator_,
                         revocations_, [this] { return is_view_current(); });
+    service_.add_handler(&*membership_, &ClusterMembership::handle_store_evidence);
     service_.add_handler(this, &Node::handle_describe);
     service_.add_handler(this, &Node::handle_read_report);
     service_.add_handler(this, &Node::handle_read_published_value);
@@ -138,6 +139,11 @@ class Node {
     if (controller_host_.has_value()) controller_host_->withdraw();
     health_changed_.notify_all();
     co_await race(wait_for_hand_over(), run_timer(options_.roles.session->hand_over_timeout));
+    // The logs may lose their disks before this node returns.
+    if (storage_ != nullptr) {
+      co_await race(storage_->persist_before_exit(),
+                    run_timer(options_.roles.session->hand_over_timeout));
+    }
     options_.shutdown.is_complete.set_value(true);
     co_await sleep_forever();
   }
@@ -326,6 +332,7 @@ class Node {
     }
     report.branch_version = coordinator_->get_published_history().branch_version;
     report.history_position = get_history_position();
+    report.history_evidence = membership_->get_stored_evidence();
     report.epoch = coordinator_->get_membership_number() / kMembershipsPerEpoch;
     for (const Role* role : get_roles()) report.roles.push_back(role->get_health());
     for (RoleHealth& role : report.roles)

@@ -38,11 +38,12 @@ struct NodeIdentity {
   // From the end of the node's drain until an undo. A controller of 0.2.0 drops that state from the
   // register.
   bool is_retired = false;
-  std::optional<NodeFence> fence;  // Only mark_restored() lifts it.
+  std::optional<NodeFence> fence;                   // Only mark_restored() lifts it.
+  std::optional<HistoryEvidence> history_evidence;  // Until the node records a later timeline.
   CIRRUS_STORED_FIELDS((1, cluster_id), (2, node_id), (3, instance_id), (4, newest_generation),
                        (5, revoked_credentials), (6, address), (7, move_count),
                        (8, previous_address), (9, published_value), (10, zone), (15, is_retired),
-                       (20, fence));
+                       (20, fence), (21, history_evidence));
 
   friend bool operator==(const NodeIdentity&, const NodeIdentity&) = default;
 };

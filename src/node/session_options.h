@@ -15,7 +15,7 @@ struct SessionOptions {
   Duration relay_timeout = 300ms;
   // A node registers once its storage has opened, or after this time without the copy's progress.
   Duration storage_opening_wait = 1s;
-  // A stopping node exits after this time, even if it still has roles.
+  // A stopping node waits this long for the move of its roles, and as long for its copy's writes.
   Duration hand_over_timeout = 3s;
 };
 

@@ -74,7 +74,7 @@ Task<Result<KnownTenants>> TenantStore::list_known_tenants(ListKnownTenantsReque
   KnownTenants stored;
   std::vector<uint64_t> page_indexes;
   for (const auto& [page_index, summary] : summaries_) {
-    if (summary.position < request.min_position ||
+    if (!request.includes_position(summary.position) ||
         summary.max_tenant_number < request.min_tenant_number)
       continue;
     stored.position = std::max(stored.position, summary.position);

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
 
+#include "base/checksum.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/shared_file.h"
 
@@ -60,6 +61,33 @@ Result<ClusterIncarnation> read_incarnation_file(const std::string& path) {
   return ClusterIncarnation{*instance_id, *incarnation_id, is_pending};
 }
 
+std::string format_incarnation(const ClusterIncarnation& incarnation) {
+  return fmt::format("{:x}:{:x}{}\n", incarnation.instance_id, incarnation.incarnation_id,
+                     incarnation.is_pending ? ":pending" : "");
+}
+
+// Returns an empty path if the environment names no such directory.
+std::filesystem::path find_state_directory() {
+  for (const auto& [variable, suffix] :
+       {std::pair("XDG_STATE_HOME", "cirruskv"), std::pair("HOME", ".local/state/cirruskv")}) {
+    const char* value = std::getenv(variable);
+    if (value != nullptr && *value == '/') return std::filesystem::path(value) / suffix;
+  }
+  return {};
+}
+
+// `shared_incarnation` is the content of PATH.incarnation. The path is not canonical, because
+// Kubernetes changes the target of the link with each update of a volume.
+std::filesystem::path find_private_incarnation_path(const std::string& path,
+                                                    const ClusterIncarnation& shared_incarnation) {
+  const std::filesystem::path directory = find_state_directory();
+  if (directory.empty()) return {};
+  std::error_code error;
+  const std::string key = std::filesystem::absolute(path, error).lexically_normal().string() +
+                          format_incarnation(shared_incarnation);
+  return directory / fmt::format("{:016x}.incarnation", compute_checksum(key));
+}
+
 }  // namespace
 
 std::string ClusterFile::to_string() const {
@@ -112,15 +140,29 @@ Result<ClusterFile> read_cluster_file(const std::string& path) {
   const Result<ClusterIncarnation> incarnation = read_incarnation_file(get_incarnation_path(path));
   if (!incarnation.is_ok()) return add_path(get_incarnation_path(path), incarnation.get_error());
   cluster_file->incarnation = *incarnation;
+  const std::filesystem::path private_path = find_private_incarnation_path(path, *incarnation);
+  std::error_code error;
+  if (!std::filesystem::exists(private_path, error)) return cluster_file;
+  const Result<ClusterIncarnation> private_incarnation = read_incarnation_file(private_path);
+  if (!private_incarnation.is_ok()) return add_path(private_path, private_incarnation.get_error());
+  cluster_file->incarnation = *private_incarnation;
   return cluster_file;
 }
 
 Status write_incarnation_file(const std::string& path, const ClusterIncarnation& incarnation) {
-  return replace_shared_file(
-      get_incarnation_path(path),
-      fmt::format("{:x}:{:x}{}\n", incarnation.instance_id, incarnation.incarnation_id,
-                  incarnation.is_pending ? ":pending" : ""),
-      path);
+  return replace_shared_file(get_incarnation_path(path), format_incarnation(incarnation), path);
+}
+
+Status write_private_incarnation_file(const std::string& path,
+                                      const ClusterIncarnation& incarnation) {
+  const Result<ClusterIncarnation> shared = read_incarnation_file(get_incarnation_path(path));
+  CIRRUS_RETURN_IF_ERROR(shared);
+  const std::filesystem::path private_path = find_private_incarnation_path(path, *shared);
+  if (private_path.empty())
+    return make_error(ErrorCode::io_error, "neither XDG_STATE_HOME nor HOME is an absolute path");
+  std::error_code error;
+  std::filesystem::create_directories(private_path.parent_path(), error);
+  return replace_shared_file(private_path, format_incarnation(incarnation));
 }
 
 Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file) {

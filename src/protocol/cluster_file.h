@@ -15,6 +15,8 @@ struct ClusterFile {
   std::vector<Address> coordinators;
   // Clients of release 0.3.0 accept no further field, so the file PATH.incarnation holds it.
   ClusterIncarnation incarnation;
+  // Whether a view has shown that an older disk can run an ancestor of `incarnation`. Not stored.
+  bool has_earlier_incarnation = false;
 
   std::string to_string() const;
 
@@ -30,6 +32,11 @@ Result<ClusterFile> read_cluster_file(const std::string& path);
 
 // Writes PATH.incarnation beside the cluster file at `path`, and gives it the same permissions.
 Status write_incarnation_file(const std::string& path, const ClusterIncarnation& incarnation);
+
+// For a process that cannot write PATH.incarnation: writes a file in the user's state directory,
+// which read_cluster_file() prefers for as long as PATH.incarnation does not change.
+Status write_private_incarnation_file(const std::string& path,
+                                      const ClusterIncarnation& incarnation);
 
 // Replaces the text form atomically, and keeps the permissions and any symbolic link.
 Status write_cluster_file(const std::string& path, const ClusterFile& cluster_file);

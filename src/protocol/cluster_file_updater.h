@@ -19,7 +19,13 @@ class ClusterFileUpdater {
   // Blocks. For clients, which follow `content` even if their file cannot be written.
   void write_content_if_permitted(const ClusterFile& content);
 
+  // Blocks. Follows write_content_if_permitted(), and stores the incarnation in a private file if
+  // that call could not. Fails if a later process would accept an earlier incarnation.
+  Status store_incarnation_privately() const;
+
  private:
+  bool is_same_cluster(const ClusterFile& stored) const;
+
   std::string path_;
   ClusterFile content_;
   // A part that this process has only read from a file is never written back.

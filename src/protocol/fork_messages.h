@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/fields.h"
+#include "protocol/history.h"
 #include "rpc/message.h"
 
 namespace cirrus {
@@ -13,6 +13,15 @@ struct ReportForkRequest {
 
   Address node;  // Of the sender's history.
   CIRRUS_FIELDS((1, node));
+};
+
+// Asks kNodeService to replace its HistoryEvidence, and replies once that is durable.
+struct StoreHistoryEvidenceRequest {
+  static constexpr rpc::MessageSpec kSpec{"node.store_history_evidence"};
+  using Reply = rpc::Empty;
+
+  HistoryEvidence evidence;
+  CIRRUS_FIELDS((1, evidence));
 };
 
 }  // namespace cirrus

@@ -62,6 +62,8 @@ struct HistoryPoint {
   Version timeline = 0;
   Version version = 0;
   CIRRUS_FIELDS((1, timeline), (2, version));
+
+  friend bool operator==(const HistoryPoint&, const HistoryPoint&) = default;
 };
 
 // Which commits some rows reflect. The greater value is the better source.
@@ -106,6 +108,30 @@ struct HistoryPosition {
   // The last timeline of that view, and the highest committed version of its logs and copy.
   HistoryPoint point;
   CIRRUS_FIELDS((1, lineage), (2, point));
+
+  friend bool operator==(const HistoryPosition&, const HistoryPosition&) = default;
+};
+
+// A node's proof that the register is outdated, or that disks were restored without marks.
+struct LaterHistory {
+  Address node;
+  GenerationId generation = 0;  // The newest one that the node had recorded.
+  HistoryPosition position;
+  // Of the register that lacked `position`. An operator's next incarnation voids the proof.
+  IncarnationId register_incarnation = 0;
+  CIRRUS_FIELDS((1, node), (2, generation), (3, position), (4, register_incarnation));
+
+  friend bool operator==(const LaterHistory&, const LaterHistory&) = default;
+};
+
+// What keeps a recovery waiting, and came from a node that may stop. Every registered node stores
+// it, because a write to an outdated register would give that register the newest stamp.
+struct HistoryEvidence {
+  std::optional<LaterHistory> later_history;
+  HistoryPoint witnessed_point;  // A committed version that the fenced logs lacked.
+  CIRRUS_STORED_FIELDS((1, later_history), (2, witnessed_point));
+
+  friend bool operator==(const HistoryEvidence&, const HistoryEvidence&) = default;
 };
 
 struct History {
@@ -119,8 +145,12 @@ struct History {
   // The start version of the last such timeline that is no longer listed.
   Version unlisted_branch_version = 0;
   Lineage lineage;
+  // Oldest first: the last timelines that have raised the version after a branch. Their recoveries
+  // were lossless, but the versions that they skip may be those of an abandoned history.
+  std::vector<Timeline> raised_timelines;
   CIRRUS_STORED_FIELDS((1, timelines), (2, branch_version), (3, forced_timeline),
-                       (4, retired_branches), (5, unlisted_branch_version), (6, lineage));
+                       (4, retired_branches), (5, unlisted_branch_version), (6, lineage),
+                       (7, raised_timelines));
 
   // Returns the position of a disk that has seen this history, and no version of its last timeline.
   HistoryPosition get_position() const;

@@ -14,6 +14,9 @@
 
 namespace cirrus {
 
+// The `dropped_version` of rows that may lack any commit, because a file of their copy is lost.
+inline constexpr Version kUnknownAgeVersion = 1;
+
 struct HeldRange {
   KeyRange range;
   bool is_owned = false;
@@ -56,10 +59,14 @@ struct CopyDescription {
   bool is_replayable = false;
   bool is_durable = false;  // Whether the disk has the copy at `point`.
   uint64_t scan_id = 0;     // Identifies a damaged copy and its readable ranges; otherwise 0.
+  // Set if the process has started since the logs were open. Its predecessor held the commits of up
+  // to this long only in memory.
+  std::optional<Duration> max_unpersisted_duration;
   CIRRUS_FIELDS((1, state), (2, team), (3, point), (4, ranges), (5, tenants), (6, branch_version),
                 (7, former_metadata_position), (8, former_tenants), (9, uncorrected_seed),
                 (10, unsalvaged_fork), (11, is_damaged), (12, is_scan_pending),
-                (13, lacks_conversion_space), (14, is_replayable), (15, is_durable), (16, scan_id));
+                (13, lacks_conversion_space), (14, is_replayable), (15, is_durable), (16, scan_id),
+                (17, max_unpersisted_duration));
 };
 
 struct DescribeCopyRequest {
@@ -112,7 +119,14 @@ struct ListKnownTenantsRequest {
   uint64_t min_tenant_number = 0;
   Version min_position = 0;  // Older metadata does not count.
   bool is_position_only = false;
-  CIRRUS_FIELDS((1, min_tenant_number), (2, min_position), (3, is_position_only));
+  // If set, the reply has all tenants of one metadata with a lower position, and none of any other.
+  std::optional<Version> end_position;
+  CIRRUS_FIELDS((1, min_tenant_number), (2, min_position), (3, is_position_only),
+                (4, end_position));
+
+  bool includes_position(Version position) const {
+    return position >= min_position && (!end_position.has_value() || position < *end_position);
+  }
 };
 
 struct KnownGenerations {
@@ -168,10 +182,12 @@ struct LossReport {
   // The nodes of any team with CopyDescription::lacks_conversion_space. `parts` ignore them.
   std::vector<Address> copies_without_space;
   LossAcceptance acceptance = LossAcceptance::required;
+  // Set with `last_kept_version` if that is the durable version of restarted storage nodes.
+  std::optional<Duration> max_unpersisted_duration;
   CIRRUS_FIELDS((1, id), (2, team), (3, is_team_down), (4, parts), (5, waiting_copies),
                 (6, last_kept_version), (7, added_tenants), (8, removed_tenants),
                 (9, last_committed_version), (10, unused_former_copies), (11, unscanned_copies),
-                (12, copies_without_space), (13, acceptance));
+                (12, copies_without_space), (13, acceptance), (14, max_unpersisted_duration));
 
   // No id accepts a loss that a present copy may still prevent.
   bool is_accepted_by(const std::vector<LossId>& ids) const {

@@ -3,11 +3,12 @@
 import re
 import shutil
 import subprocess
+import sys
 import urllib.error
 import urllib.request
 
 import pytest
-from harness import get_error_output, make_command, run_cirruskv, wait_until
+from harness import BUILD_DIRECTORY, get_error_output, make_command, run_cirruskv, wait_until
 
 
 def run_shell(cluster, script):
@@ -99,6 +100,51 @@ def test_incarnation_file_of_a_forced_change_refuses_older_snapshots(small_clust
     assert "value" not in run_shell(cluster, "get key")
     incarnation_file.unlink()
     cluster.run(*write_key)
+
+
+READING_CLIENT = """
+import sys, fdb
+fdb.api_version(730)
+try:
+    print(fdb.open(sys.argv[1])[b"key"].decode())
+except fdb.FDBError as error:
+    print(error.code)
+"""
+
+
+def test_client_that_cannot_write_beside_its_cluster_file_refuses_older_snapshots(
+    small_cluster, tmp_path
+):
+    cluster = small_cluster
+    run_shell(cluster, "set key old")
+    take_snapshots(cluster, cluster.get_node_names())
+    # Even root cannot create the temporary file of PATH.incarnation, whose name is too long.
+    client_file = shutil.copy(cluster.cluster_file, tmp_path / ("c" * 243))
+    state_directory = tmp_path / "state"
+
+    def read_key(state_home=state_directory):
+        environment = cluster.get_environment() | {
+            "LD_LIBRARY_PATH": str(BUILD_DIRECTORY / "lib"),
+            "XDG_STATE_HOME": str(state_home),
+        }
+        command = [sys.executable, "-c", READING_CLIENT, client_file]
+        return subprocess.run(
+            command, env=environment, capture_output=True, text=True, check=True, timeout=60
+        )
+
+    assert read_key().stdout == "old\n"
+    assert not state_directory.exists(), "the first incarnation has no ancestor to refuse"
+    cluster.run("force-coordinators", "--accept-data-loss", *cluster.get_status()["coordinators"])
+    run_shell(cluster, "set key new")
+    assert "incarnation_not_stored" in read_key(state_home="/dev/null").stderr
+    assert read_key().stdout == "new\n"
+
+    restore_snapshots(cluster)
+    (cluster.directory / "cirruskv.cluster.incarnation").unlink()
+    cluster.start_after_restore()
+    assert read_key().stdout == "10230\n"
+    shutil.rmtree(state_directory)
+    assert read_key().stdout == "old\n"
 
 
 def request_page(port, path):

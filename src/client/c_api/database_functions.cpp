@@ -46,6 +46,10 @@ void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string p
   options.on_cluster_file_change = [handle, updater](const ClusterFile& changed) mutable {
     handle->cluster_file = changed;
     updater.write_content_if_permitted(changed);
+    const Status status = updater.store_incarnation_privately();
+    if (status.is_ok()) return;
+    get_network_thread().get_runtime().log(Severity::warning, "incarnation_not_stored", "{}",
+                                           status.get_error().message);
   };
   if (!handle->cluster_file_path.empty()) {
     options.reload_cluster_file = [absolute_path] { return read_cluster_file(absolute_path); };

@@ -125,7 +125,8 @@ Status check_lineage(const ClientView& view, const ClusterFile& cluster_file) {
       is_pending ? ErrorCode::unavailable : ErrorCode::history_diverged,
       "this client belongs to incarnation {:x}, but the cluster runs {:x}, which does not descend "
       "from it, as after a restore; to use that history, delete the .incarnation file beside the "
-      "cluster file, and open the database with the cluster file of one of its nodes",
+      "cluster file and any in $XDG_STATE_HOME/cirruskv or ~/.local/state/cirruskv, and open the "
+      "database with the cluster file of one of its nodes",
       id, view.lineage.get_id());
 }
 

@@ -307,7 +307,10 @@ void ViewFollower::adopt_view(ClientView view) {
                view.id.ballot, view.id.sequence);
   transport_.bind_to_instance(view.instance_id);
   transport_.mask_refusals();
-  discovery_.update_incarnation({view.instance_id, view.lineage.get_id()});
+  const std::vector<Incarnation>& incarnations = view.lineage.incarnations;
+  discovery_.update_incarnation(
+      {view.instance_id, view.lineage.get_id()},
+      !incarnations.empty() && incarnations.back().cause != IncarnationCause::creation);
   if (is_newer_view(view, view_)) discovery_.update_coordinators(view.coordinators);
   forwarded_coordinators_.clear();
   view_ = std::move(view);

@@ -59,6 +59,12 @@ ListKnownTenantsRequest make_tenant_request(const Metadata& metadata) {
           .min_position = metadata.get_salvage_version()};
 }
 
+ListKnownTenantsRequest make_lost_metadata_request(const SalvageSources& sources) {
+  const Timeline& timeline = sources.get_forced_timeline();
+  return {.min_position = timeline.get_fork_version(kMetadataDeltaStream) + 1,
+          .end_position = timeline.start_version};
+}
+
 Task<Status> fetch_known_tenants(rpc::Transport& transport, std::vector<Address> nodes,
                                  ListKnownTenantsRequest request, KnownTenants& known) {
   request.is_position_only = true;
@@ -68,6 +74,8 @@ Task<Status> fetch_known_tenants(rpc::Transport& transport, std::vector<Address>
   Version position = known.position;
   while (const auto completion = co_await calls.read_next()) {
     if (!completion->result.is_ok() || completion->result->position <= position) continue;
+    // A node of 0.4.0 ignores `end_position`.
+    if (!request.includes_position(completion->result->position)) continue;
     position = completion->result->position;
     best_node = completion->key;
   }

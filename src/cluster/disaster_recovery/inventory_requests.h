@@ -21,6 +21,9 @@ Task<Status> fetch_former_copies(rpc::Transport& transport, CopyInventory& copie
 // Returns the request for the tenants whose creation `metadata` lacks.
 ListKnownTenantsRequest make_tenant_request(const Metadata& metadata);
 
+// Returns the request for the tenants of the newest metadata that the logs of `sources` have lost.
+ListKnownTenantsRequest make_lost_metadata_request(const SalvageSources& sources);
+
 // Storage copies have no tenant names. Replaces `known` by the reply of the node that has followed
 // the metadata furthest, unless `known` is as recent.
 Task<Status> fetch_known_tenants(rpc::Transport& transport, std::vector<Address> nodes,

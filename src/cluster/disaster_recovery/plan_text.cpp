@@ -1,5 +1,7 @@
 #include "cluster/disaster_recovery/plan_text.h"
 
+#include <cmath>
+
 namespace cirrus {
 namespace {
 
@@ -36,10 +38,15 @@ std::string format_loss(const LossReport& loss) {
       fmt::format("Loss {:08x}{}:\n", loss.id,
                   loss.team == kNoTeam ? "" : fmt::format(", of team {}", loss.team));
   if (loss.last_kept_version.has_value()) {
+    text += fmt::format(
+        "  Any commits after version {}, of any tenant, and any tenant created since then. {}.\n",
+        *loss.last_kept_version, describe_later_versions(loss));
+    if (!loss.max_unpersisted_duration.has_value()) return text;
     return text + fmt::format(
-                      "  Any commits after version {}, of any tenant, and any tenant created since "
-                      "then. {}.\n",
-                      *loss.last_kept_version, describe_later_versions(loss));
+                      "  The storage nodes have restarted. Unless they got SIGTERM, their disks "
+                      "lack the commits of up to {:.0f} s before they stopped, or more if they "
+                      "lagged.\n",
+                      std::ceil(to_seconds(*loss.max_unpersisted_duration)));
   }
   for (const LostRows& rows : loss.parts) {
     text += fmt::format("  {}. Affected tenants: {}\n", describe_rows(rows), rows.tenants.size());

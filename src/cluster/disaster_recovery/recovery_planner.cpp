@@ -209,8 +209,21 @@ class RecoveryPlanner {
       reports.push_back(describe_loss_after(newest_version, committed_version));
       if (end.suspected_version <= newest_version)
         reports.back().acceptance = LossAcceptance::implied;
+      if (!sources.are_logs_current())
+        reports.back().max_unpersisted_duration = find_max_unpersisted_duration(sources);
     }
     return reports;
+  }
+
+  // Returns nothing if a copy with the newest version has kept its memory.
+  std::optional<Duration> find_max_unpersisted_duration(const SalvageSources& sources) const {
+    std::optional<Duration> duration;
+    for (const auto& [node, copy] : copies_) {
+      if (!sources.is_newest(sources.get_row_version(copy.description))) continue;
+      if (!copy.description.max_unpersisted_duration.has_value()) return std::nullopt;
+      duration = std::max(duration, copy.description.max_unpersisted_duration);
+    }
+    return duration;
   }
 
   // Whether the recovery gives up further logs of the stream of `team`. An absent team may have

@@ -229,6 +229,7 @@ RowVersion SalvageSources::get_range_version(const HeldRange& held,
                                              const RowVersion& copy_version) const {
   const Version dropped_version = held.dropped_version;
   if (dropped_version == 0) return copy_version;
+  if (dropped_version == kUnknownAgeVersion) return {0, false, dropped_version};
   const bool follows_last_salvage =
       !metadata_.is_reset() && dropped_version > metadata_.get_salvage_version();
   const bool is_moved = follows_last_salvage || history_.find_branch_before(dropped_version) == 0;

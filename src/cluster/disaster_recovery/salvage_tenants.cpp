@@ -5,6 +5,8 @@
 #include <ranges>
 #include <set>
 
+#include "protocol/staging_tenant.h"
+
 namespace cirrus {
 namespace {
 
@@ -135,7 +137,8 @@ Bytes make_recovered_name(TenantId id) {
 
 std::vector<MetadataChange> plan_tenant_step(const Metadata& metadata,
                                              const TenantDifference& difference,
-                                             const TenantsById& former_tenants) {
+                                             const TenantsById& former_tenants,
+                                             Version newest_version) {
   const auto take_step = std::views::take(std::clamp<size_t>(
       kMaxStreamedIdCount / (metadata.get_teams().size() + 1), 1, kMaxTenantChangeCount));
   std::vector<MetadataChange> changes;
@@ -150,10 +153,57 @@ std::vector<MetadataChange> plan_tenant_step(const Metadata& metadata,
   for (const TenantId id : difference.added_ids | take_step) {
     TenantInfo tenant{.id = id, .name = make_recovered_name(id)};
     const auto former = former_tenants.find(id);
-    if (former != former_tenants.end() && !is_taken(former->second.name)) tenant = former->second;
+    if (former != former_tenants.end()) tenant = former->second;
+    if (is_taken(tenant.name) || tenant.publication_version > newest_version)
+      tenant.name = make_recovered_name(id);
     while (is_taken(tenant.name)) tenant.name += '_';
     added_names.insert(tenant.name);
     changes.emplace_back(PutTenant{std::move(tenant)});
+  }
+  return changes;
+}
+
+bool is_metadata_outdated(const SalvageSources& sources) {
+  return find_copy_ahead_of_metadata(sources) != nullptr;
+}
+
+std::vector<MetadataChange> plan_record_step(const SalvageSources& sources,
+                                             const KnownTenants& lost_tenants) {
+  const Metadata& metadata = sources.get_metadata();
+  std::vector<MetadataChange> changes;
+  std::set<Bytes> new_names;
+  const auto is_taken = [&](const Bytes& name) {
+    return new_names.contains(name) || metadata.get_tenant_names().contains(name);
+  };
+  const auto publish_tenant = [&](TenantInfo tenant, bool is_complete) {
+    if (!is_complete || is_taken(tenant.name)) tenant.name = make_recovered_name(tenant.id);
+    while (is_taken(tenant.name)) tenant.name += '_';
+    new_names.insert(tenant.name);
+    changes.emplace_back(PutTenant{std::move(tenant)});
+  };
+  for (TenantInfo tenant : lost_tenants.tenants) {
+    if (changes.size() == kMaxTenantChangeCount) break;
+    const TenantInfo* current = metadata.find_tenant(tenant.id);
+    if (current == nullptr || is_staging_name(tenant.name)) continue;
+    if (is_staging_name(current->name)) {
+      const Version version =
+          tenant.publication_version != 0 ? tenant.publication_version : lost_tenants.position;
+      publish_tenant(std::move(tenant), version <= sources.get_newest_version());
+      continue;
+    }
+    // Only a publication changes these two.
+    tenant.name = current->name;
+    tenant.publication_version = current->publication_version;
+    if (serialize(tenant) != serialize(*current))
+      changes.emplace_back(PutTenant{std::move(tenant)});
+  }
+  if (!changes.empty()) return changes;
+  const PagedMap<TenantId>& names = metadata.get_tenant_names();
+  for (auto entry = names.lower_bound(kStagingNamePrefix);
+       entry != names.end() && changes.size() < kMaxTenantChangeCount; ++entry) {
+    const TenantInfo& tenant = *metadata.find_tenant(entry->second);
+    // The holder of a lease has no rows.
+    if (!tenant.restore_lease.has_value()) publish_tenant(tenant, /*is_complete=*/false);
   }
   return changes;
 }

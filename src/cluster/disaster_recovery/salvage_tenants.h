@@ -31,10 +31,22 @@ inline constexpr BytesView kRecoveredNamePrefix = "recovered-";
 Bytes make_recovered_name(TenantId id);
 
 // Returns the next changes of `difference`, which add a bounded count of ids to the teams' streams.
-// An added tenant keeps its entry of `former_tenants`.
+// An added tenant keeps its entry of `former_tenants`. It loses its name if that is taken, or if a
+// restore has published it after `newest_version`, so that it may lack rows.
 std::vector<MetadataChange> plan_tenant_step(const Metadata& metadata,
                                              const TenantDifference& difference,
-                                             const TenantsById& former_tenants);
+                                             const TenantsById& former_tenants,
+                                             Version newest_version);
+
+// Whether the rows of the salvage may reflect deltas that the metadata lacks.
+bool is_metadata_outdated(const SalvageSources& sources);
+
+// Returns the next changes that give existing tenants their record of `lost_tenants`, the newest
+// metadata that the logs lack. A staging tenant may have been published since, so it never stays
+// one: it gets its final name if the kept rows are complete, and otherwise its recovered name.
+// Requires: is_metadata_outdated(), and plan_tenant_step() has no change.
+std::vector<MetadataChange> plan_record_step(const SalvageSources& sources,
+                                             const KnownTenants& lost_tenants);
 
 std::vector<TenantId> list_sorted_tenant_ids(const Metadata& metadata);
 

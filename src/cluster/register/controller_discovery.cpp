@@ -67,7 +67,9 @@ Status ControllerDiscovery::check_instance(uint64_t confirmed_id) const {
                     cluster_file_.cluster_id, own_id, confirmed_id);
 }
 
-void ControllerDiscovery::update_incarnation(const ClusterIncarnation& incarnation) {
+void ControllerDiscovery::update_incarnation(const ClusterIncarnation& incarnation,
+                                             bool has_earlier_incarnation) {
+  cluster_file_.has_earlier_incarnation = has_earlier_incarnation;
   if (std::exchange(cluster_file_.incarnation, incarnation) == incarnation) return;
   if (on_change_) on_change_(cluster_file_);
 }

@@ -27,7 +27,8 @@ class ControllerDiscovery {
   // Adopts the coordinators of a view that is newer than all earlier ones.
   void update_coordinators(std::vector<Address> coordinators);
 
-  void update_incarnation(const ClusterIncarnation& incarnation);
+  void update_incarnation(const ClusterIncarnation& incarnation,
+                          bool has_earlier_incarnation = true);
 
   const ClusterFile& get_cluster_file() const { return cluster_file_; }
 

@@ -61,7 +61,9 @@ class HealthAssessment {
     if (status_.controller) check_repair_wait(status_.controller->teams);
     if (status_.controller) check_held_moves(status_.controller->teams);
     if (status_.controller) check_metadata_position(status_.controller->metadata_position);
-    if (probe_status.is_ok() && !status_.is_available) check_earlier_logs();
+    // The controller of a forked history lists no node, although the other history serves.
+    if (probe_status.is_ok() && !status_.is_available && !status_.is_recovering())
+      check_earlier_logs();
     if (status_.controller) assess_spread(status_);
     check_disks();
     check_clocks();

@@ -48,7 +48,8 @@ FormerMetadata MetadataFollower::get_last_known_metadata() const {
 KnownTenants MetadataFollower::list_known_tenants(const ListKnownTenantsRequest& request) const {
   KnownTenants known;
   const auto add_tenant = [&](const TenantInfo& tenant, Version position) {
-    if (position < request.min_position || get_tenant_number(tenant.id) < request.min_tenant_number)
+    if (!request.includes_position(position) ||
+        get_tenant_number(tenant.id) < request.min_tenant_number)
       return;
     known.position = std::max(known.position, position);
     if (!request.is_position_only) known.tenants.push_back(tenant);
@@ -60,7 +61,8 @@ KnownTenants MetadataFollower::list_known_tenants(const ListKnownTenantsRequest&
   }
   // The current metadata has deleted any other tenant with a lower number than its own, and a later
   // lossy recovery has decided on all of them.
-  const bool has_teams = !metadata_.get_teams().empty();
+  const bool has_teams = !metadata_.get_teams().empty() &&
+                         (!request.end_position || request.includes_position(position_.get()));
   if (has_teams && former_metadata_.position < metadata_.get_salvage_version()) return known;
   for (const TenantInfo& tenant : former_metadata_.tenants) {
     if (has_teams && get_tenant_number(tenant.id) < metadata_.get_next_tenant_number()) continue;

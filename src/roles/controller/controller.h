@@ -52,8 +52,6 @@ struct ControllerOptions {
   // How long a forced recovery waits for further logs, and any recovery for a source of the tail
   // whose disk does not hang.
   Duration restarted_log_wait = 1s;
-  // How long a recovery from restarted logs waits for one member of each storage team.
-  Duration absent_team_wait = 30s;
   // Both grow when they expire repeatedly.
   Duration link_check_timeout = 400ms;
   Duration recruit_timeout = 1500ms;

@@ -57,6 +57,8 @@ class DirectoryOpener {
     const Result<std::shared_ptr<Engine>> engine = openers_.native(file_system_, options_);
     CIRRUS_RETURN_IF_ERROR(engine);
     const Result<std::optional<ConversionState>> state = conversion::read_state(**engine);
+    // A scan for readable rows needs no private key.
+    if (options_.omitted_ranges != nullptr && !has_source_files && !state.is_ok()) return *engine;
     CIRRUS_RETURN_IF_ERROR(state);
     if (state->has_value()) return make_damage_error("lacks the RocksDB part of its rows");
     return has_source_files ? wrap_converted_engine(*engine) : *engine;

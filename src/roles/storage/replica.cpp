@@ -7,15 +7,15 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
     : state_(context, options, stored),
       persister_(state_, scrubber_, stored.stored_bytes),
       tasks_(context.runtime.get_scheduler()),
-      service_(context.transport, context.node.id) {
-  read_service_.add_handlers(service_);
-  shard_service_.add_handlers(service_);
-  checkpoint_sender_.add_handlers(service_);
-  scrubber_.add_handlers(service_);
-  converter_.add_handlers(service_);
-  former_copies.add_handlers(service_);
-  service_.add_handler(this, &Replica::handle_describe_copy);
-  service_.add_handler(this, &Replica::handle_persist_early);
+      service_(std::in_place, context.transport, context.node.id) {
+  read_service_.add_handlers(*service_);
+  shard_service_.add_handlers(*service_);
+  checkpoint_sender_.add_handlers(*service_);
+  scrubber_.add_handlers(*service_);
+  converter_.add_handlers(*service_);
+  former_copies.add_handlers(*service_);
+  service_->add_handler(this, &Replica::handle_describe_copy);
+  service_->add_handler(this, &Replica::handle_persist_early);
   tasks_.spawn(applier_.follow_stream());
   tasks_.spawn(applier_.delete_dropped_rows());
   tasks_.spawn(applier_.decay_recent_bytes());
@@ -27,6 +27,12 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   tasks_.spawn(converter_.convert_copy());
 }
 
+void Replica::prepare_for_exit() {
+  service_.reset();
+  persister_.end_pacing();
+  state_.versions.request_immediate_durability();
+}
+
 CopyDescription Replica::describe_copy() const {
   using enum CopyDescription::State;
   const Version version = state_.versions.get_committed();
@@ -36,6 +42,8 @@ CopyDescription Replica::describe_copy() const {
   copy.ranges = state_.shards.get_at(version).list_held_ranges();
   copy.is_durable = state_.versions.get_durable() == version;
   copy.tenants = state_.tenants.list_tenants(version);
+  if (!state_.context.witness.has_seen_running_generation())
+    copy.max_unpersisted_duration = persister_.get_max_unpersisted_duration();
   copy.uncorrected_seed = state_.versions.get_uncorrected_seed(version);
   copy.unsalvaged_fork = state_.versions.find_unsalvaged_fork(version);
   return copy;

@@ -37,6 +37,10 @@ class Replica {
     state_.termination.strand({ErrorCode::operation_cancelled, "the node has left its team"});
   }
 
+  // Ends the read window, and starts to persist it at full speed. Clients would get
+  // transaction_too_old, so the replica first leaves the endpoint, which sends them to a teammate.
+  void prepare_for_exit();
+
   HistoryPoint get_committed_point() const {
     return state_.versions.locate_version(state_.versions.get_committed());
   }
@@ -62,7 +66,7 @@ class Replica {
   ReadService read_service_{state_, reader_};
   ExpirySweeper sweeper_{state_, reader_};
   TaskGroup tasks_;
-  rpc::Service service_;
+  std::optional<rpc::Service> service_;
 };
 
 }  // namespace cirrus::storage

@@ -51,6 +51,7 @@ class StorageNode final : public StorageRole {
 
   std::vector<Metric> get_metrics() const override { return host_.get_metrics(); }
   StorageProgress get_progress() const override { return host_.get_progress(); }
+  Task<> persist_before_exit() override { return host_.persist_before_exit(); }
 
  private:
   Membership find_assigned_membership() const {

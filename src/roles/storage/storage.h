@@ -11,6 +11,10 @@ namespace cirrus {
 class StorageRole : public Role {
  public:
   virtual StorageProgress get_progress() const = 0;
+
+  // Stops serving, and makes the committed versions of an open copy durable. The process must exit
+  // afterwards. It waits for the disk without limit, but not for disk space.
+  virtual Task<> persist_before_exit() = 0;
 };
 
 // Runs for the life of a storage-capable node. It follows the metadata to learn its team, and is

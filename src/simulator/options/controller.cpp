@@ -15,7 +15,6 @@ void randomize_options(Random& random, ControllerOptions& options) {
   options.fence_retry_interval = random.draw_duration(10ms, 100ms);
   options.live_log_wait = random.draw_boolean() ? 0ms : random.draw_duration(1ms, 50ms);
   options.restarted_log_wait = random.draw_duration(0ms, 1s);
-  options.absent_team_wait = 8 * options.restarted_log_wait;
   options.maintenance_interval = random.draw_duration(20ms, 400ms);
   options.placement_improvement_delay = random.draw_duration(500ms, 5s);
   options.coordinator_replacement_timeout = random.draw_duration(2s, 10s);

@@ -29,7 +29,8 @@ bool roll_back_two_logs(FaultContext& context, Violations& /*violations*/) {
     logs[index]->restore_disk(old_disks.at(index));
     logs[index]->restart();
   }
-  context.world.run_for(2500ms + context.cluster.get_options().roles.controller->absent_team_wait);
+  context.world.run_for(2500ms +
+                        8 * context.cluster.get_options().roles.controller->restarted_log_wait);
   logs[2]->resume();
   return true;
 }

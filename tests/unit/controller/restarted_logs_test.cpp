@@ -229,11 +229,13 @@ TEST_F(RestartedLogs, ThreeOldDisksWaitForWhatARestartedStorageNodeHasStored) {
   expect_blocked_recovery("has the committed version");
 }
 
-TEST_F(RestartedLogs, AbsentTeamDelaysTheRecoveryByThirtySeconds) {
+TEST_F(RestartedLogs, AbsentTeamBlocksTheRecoveryUntilAMemberReturns) {
   cut_cluster_power();
   restart_nodes(get_other_nodes(storage_nodes));
-  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 33s));
+  expect_blocked_recovery("a member of team");
+  EXPECT_TRUE(has_problem(kRecoverCommand));
   restart_nodes(storage_nodes);
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 3s));
   check_acknowledged_commits();
 }
 
@@ -245,12 +247,11 @@ TEST_F(RestartedLogs, UnansweredPingsDoNotRestartTheWaitForAnAbsentTeam) {
   get_network().block_connections({&controller}, logs);
   get_world().run_for(650ms);
   get_network().heal();
-  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 9s));
   restart_nodes(storage_nodes);
+  EXPECT_TRUE(get_world().run_until([&] { return recovery_count > 0; }, 3s));
   check_acknowledged_commits();
 }
 
-// The block begins during absent_team_wait, and ends 5 s after it.
 TEST_F(RestartedLogs, BlockedPortEndsNoTermThatHasWaitedForAnAbsentTeam) {
   Process& predecessor = cluster->find_role(RoleKind::controller);
   for (Process* node : get_other_nodes(stateless_nodes)) node->crash();

@@ -55,6 +55,19 @@ TEST_F(RestartedWitness, RecoveryWaitsAfterARestartOfAllNodes) {
   expect_wait();
 }
 
+// The register has yet to record the version.
+TEST_F(RestartedWitness, RecoveryWaitsIfAllNodesFailJustAfterTheWitnessHasReported) {
+  const auto is_blocked = std::make_shared<bool>(false);
+  get_world().get_trace().add_observer([is_blocked](const TraceEvent& event) {
+    *is_blocked |= event.message.find("that has the committed version") != std::string::npos;
+  });
+  ASSERT_TRUE(get_world().run_until([&] { return *is_blocked; }, 10s));
+  get_world().run_for(150ms);
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  for (Process* node : cluster->get_nodes()) node->restart();
+  expect_wait();
+}
+
 TEST_F(RestartedWitness, PlanRequiresTheAcceptanceOfTheLoss) {
   restart_witness_after(2s);
   expect_wait();

@@ -52,6 +52,25 @@ TEST_F(UnannouncedRestore, WaitsForARunningNodeThatHasSeenALaterState) {
   expect_wait("run `cirruskv mark-restored`");
 }
 
+// The later node is no coordinator, so the register stays outdated and never serves.
+TEST_F(UnannouncedRestore, LaterStateOutlastsTheNodeAndEveryRestart) {
+  Process& later_node = *get_nodes_at(3)[0];
+  const ProcessList restored_nodes = get_other_nodes({&later_node});
+  take_snapshots(restored_nodes);
+  cause_recoveries(2);
+  ASSERT_FALSE(has_role(later_node, RoleKind::coordinator));
+  later_node.pause();
+  call_on_event("node_started", "", [&](Process&) { later_node.resume(); });
+  restore_snapshots();
+  expect_wait("knows generation");
+  later_node.crash();
+  for (Process* node : restored_nodes) node->lose_power();
+  for (Process* node : restored_nodes) node->restart();
+  expect_wait(fmt::format("node {} knows generation", later_node.get_address().to_string()));
+  ASSERT_TRUE(force_change(coordinators).is_ok());
+  EXPECT_LT(run_transactions(1s), 10s);
+}
+
 TEST_F(UnannouncedRestore, ForkOutlastsTheNodeAndEveryRestart) {
   add_late_coordinators(1, 20);
   start_late_nodes_after_commits();

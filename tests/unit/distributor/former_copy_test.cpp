@@ -266,6 +266,9 @@ TEST_F(AbandonedLastCopy, SuppliesItsRowsFromTheQuarantine) {
       ProposeDeltaRequest{{metadata->get_version(), {PutTeam{other_team}}}});
   ASSERT_TRUE(cluster->run(make_task<Result<ProposeDeltaReply>>(std::move(call))).is_ok());
   cluster->get_process(holder.address).restart();
+  // The holder may leave its team only if that is fully replicated, whichever team is repaired
+  // first.
+  cluster->add_machine({kStorageOnly});
   run_for(kPersistenceDelay);
   ASSERT_TRUE(has_quarantined_file(cluster->get_process(holder.address)));
   for (Process* node : list_members()) node->lose_power();

@@ -112,6 +112,13 @@ class LastCopy : public testing::Test {
     EXPECT_EQ(*cluster->get_value("new"), "accepted");
   }
 
+  // After a restart of all logs, only an operator can proceed without a whole team.
+  void resume_without_absent_team() {
+    run_for(10s);
+    ASSERT_EQ(describe(cluster->run(simulator::force_recovery(*cluster, false))), "ok");
+    cluster->reopen_database();
+  }
+
   // Only the disks of the stopped `nodes` then hold kLostValue.
   void lose_commit_except_on(const ProcessList& nodes) {
     take_snapshots(list_other_nodes(nodes));
@@ -119,6 +126,7 @@ class LastCopy : public testing::Test {
     run_for(kPersistenceDelay);
     restore_snapshots();
     restart_nodes(list_other_nodes(nodes));
+    if (nodes == owners) resume_without_absent_team();
     run_for(60s);
     ASSERT_GT(cluster->inspect().view->state.history.branch_version, 0);
   }
@@ -222,6 +230,7 @@ TEST_F(LastCopy, OneMemberResumesItsTeamWhileAnotherTeamIsAbsent) {
   absent_nodes.insert(absent_nodes.end(), owners.begin() + 1, owners.end());
   for (Process* node : cluster->get_nodes()) node->lose_power();
   restart_nodes(list_other_nodes(absent_nodes));
+  resume_without_absent_team();
   set_value("key", "new");
   EXPECT_EQ(*cluster->get_value("key"), "new");
 }
@@ -282,7 +291,10 @@ TEST_F(LastCopy, LogWithLostCommitsIsNotTrimmed) {
   fill_log_segments();
   const DiskImage current_disk = log.snapshot_disk();
   restore_snapshots();
-  restart_nodes(list_other_nodes(late_nodes));
+  // The recovery needs their reports, and they stop again before they persist a later version.
+  restart_nodes(cluster->get_nodes());
+  run_for(2s);
+  for (Process* node : late_nodes) node->lose_power();
   run_for(60s);
 
   log.crash();

@@ -58,8 +58,9 @@ class SalvageTest : public testing::Test {
     const SalvageSources sources = get_sources();
     const std::set<TeamId> deferred =
         find_blocked_teams(sources, find_losses(sources), accepted_losses);
-    for (Changes changes;
-         !(changes = plan_tenant_step(metadata, select_tenants(sources, deferred), {})).empty();) {
+    for (Changes changes; !(changes = plan_tenant_step(metadata, select_tenants(sources, deferred),
+                                                       {}, sources.get_newest_version()))
+                               .empty();) {
       apply_changes(changes, history.branch_version + 1);
     }
     apply_changes(plan_salvage(sources, deferred, kNextTeam).value(), history.branch_version + 2);

@@ -1,5 +1,7 @@
 // Storage nodes keep the names and quotas of the tenants on their disks.
 
+#include "restore/backup_client.h"
+#include "restore/tenant_copy.h"
 #include "unit/distributor/forced_recovery_fixture.h"
 #include "unit/quarantined_files.h"
 
@@ -29,6 +31,30 @@ class StoredTenants : public ForcedRecovery {
     replace_disks(logs);
     restart_all_nodes();
     ASSERT_EQ(describe(run_recover(true)), "ok");
+  }
+
+  void recover_from_old_logs() {
+    replace_disks(logs);
+    restart_all_nodes();
+    ASSERT_EQ(describe(run_recover()), "ok");
+    accept_losses();
+  }
+
+  // Takes the snapshots of the logs while the clone has its staging tenant, and returns its id.
+  TenantId clone_during_snapshots(const Bytes& name) {
+    RestoreProgress progress;
+    const Future<Status> clone = cluster->get_world().start(
+        cluster->get_client(), clone_tenant(get_database(), "default", name, {}, progress));
+    while (!has_bytes_in_directory(*logs[0], "logs/", name)) run_for(1ms);
+    cluster->get_client().pause();
+    run_for(1s);
+    take_snapshots(logs);
+    // The storage nodes persist versions between the snapshots and the publication.
+    for (int count = 0; count < 2; ++count) run_for(kPersistenceDelay);
+    cluster->get_client().resume();
+    EXPECT_TRUE(cluster->get_world().run_until([&] { return clone.is_ready(); }, 60s));
+    EXPECT_EQ(describe(clone.get_value()), "ok");
+    return get_metadata().find_tenant_by_name(name)->id;
   }
 
   static void damage_files(Process& node) {
@@ -69,6 +95,52 @@ TEST_F(StoredTenants, TenantThatOldLogsLackKeepsItsNameAfterRestarts) {
   restart_all_nodes();
   ASSERT_EQ(describe(run_recover()), "ok");
   EXPECT_EQ(read_values(), make_values("new"));
+}
+
+TEST_F(StoredTenants, SettingsThatOldLogsLackComeFromTheNewestRecord) {
+  ASSERT_TRUE(cluster->run(get_database().create_feed("tenant2", {"feed", "old/", 1h})).is_ok());
+  take_snapshots(logs);
+  BackupClient client(get_database());
+  ASSERT_EQ(describe(cluster->run(client.set_tenant_lock("tenant0", true))), "ok");
+  const TenantQuota quota{.storage_bytes = kGibibyte};
+  ASSERT_EQ(describe(cluster->run(get_database().set_tenant_quota("tenant1", quota))), "ok");
+  ASSERT_TRUE(cluster->run(get_database().delete_feed("tenant2", "feed")).is_ok());
+  ASSERT_TRUE(cluster->run(get_database().create_feed("tenant2", {"feed", "new/", 1h})).is_ok());
+  run_for(kPersistenceDelay);
+  recover_from_old_logs();
+  const Metadata metadata = get_metadata();
+  EXPECT_TRUE(metadata.find_tenant_by_name("tenant0")->is_read_only());
+  EXPECT_EQ(metadata.find_tenant_by_name("tenant1")->quota, quota);
+  EXPECT_EQ(metadata.find_tenant_by_name("tenant2")->feeds.at(0).prefix, "new/");
+  EXPECT_EQ(read_values(), make_values("old"));
+}
+
+TEST_F(StoredTenants, CloneThatOldLogsShowAsUnfinishedKeepsItsName) {
+  clone_during_snapshots(names.emplace_back("clone"));
+  run_for(kPersistenceDelay);
+  // This change rewrites the page at a version that no copy has persisted.
+  ASSERT_EQ(describe(cluster->run(get_database().set_tenant_quota("tenant1", {1000}))), "ok");
+  run_for(1s);
+  recover_from_old_logs();
+  run_for(700s);  // The lease of a staging tenant would end.
+  EXPECT_EQ(read_values(), make_values("old"));
+}
+
+TEST_F(StoredTenants, CloneWhoseRowsWereNotPersistedLosesItsName) {
+  const TenantId id = clone_during_snapshots("clone");
+  run_for(1s);
+  recover_from_old_logs();
+  EXPECT_TRUE(get_metadata().get_tenant_names().contains(fmt::format("recovered-{:016x}", id)));
+}
+
+TEST_F(StoredTenants, CloneWithoutAnIntactFileKeepsItsRows) {
+  const TenantId id = clone_during_snapshots("clone");
+  run_for(kPersistenceDelay);
+  for (Process* node : members) damage_files(*node);
+  recover_from_old_logs();
+  names.push_back(fmt::format("recovered-{:016x}", id));
+  run_for(700s);
+  EXPECT_EQ(read_values(), make_values("old"));
 }
 
 // No running node shows that the logs are old, so the cluster recovers from them by itself.

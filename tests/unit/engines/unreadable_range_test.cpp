@@ -1,3 +1,4 @@
+#include "protocol/salvage_messages.h"
 #include "roles/storage/native/native_engine.h"
 #include "roles/storage/persistence/readable_rows.h"
 #include "unit/engines/engine_fixture.h"
@@ -138,6 +139,44 @@ TEST(UnreadableRange, LimitGivesUpTheGapsWithTheFewestBytes) {
       expected.push_back({make_key(number), get_key_after(make_key(number + kGroupSize - 1))});
   }
   EXPECT_EQ(ranges.take_ranges(), expected);
+}
+
+TEST(UnreadableRange, ExtractionKeepsTheRowsBetweenMergedRanges) {
+  constexpr size_t kRowCount = 3 * UnreadableRanges::kMaxRangeCount;
+  constexpr size_t kValueBytes = 5000;
+  DiskDevice device;
+  SimulatedFileSystem file_system(device);
+  const auto environment = std::make_shared<BadSectorEnvironment>(file_system);
+  const auto source = *open_native_engine_in(environment, {"source", true, 0, 128 * kMebibyte});
+  const TenantId tenant = make_tenant_id(kOutcomeBucketCount);
+  Random random(1);
+  MutationList batch;
+  for (size_t index = 0; index < kRowCount; ++index) {
+    batch.push_back({MutationType::set, make_absolute_key(tenant, fmt::format("{:04}", index)),
+                     random.draw_bytes(kValueBytes)});
+  }
+  ASSERT_TRUE(write_without_maintenance(*source, batch).is_ok());
+  for (auto& [path, offsets] : environment->unreadable_offsets) {
+    const Bytes content = *(*file_system.open_file(path, OpenMode::existing))->read(0, kGibibyte / 32);
+    size_t offset = 0;
+    for (size_t index = 0; const MutationView& row : batch) {
+      const size_t found = content.find(row.value.substr(0, 16), offset);
+      if (found != Bytes::npos && index++ % 2 == 0) offsets.insert(offset = found);
+    }
+  }
+  Rows readable_rows;
+  ASSERT_GT(scan_damaged_engine(*source, readable_rows).size(), UnreadableRanges::kMaxRangeCount);
+
+  const auto destination = *open_native_engine_in(environment, {"copy", true, 0, 128 * kMebibyte});
+  const storage::ShardRecord shard{{{}, Bytes(kAbsoluteKeyEnd)}, {storage::CopyState::complete, true}};
+  storage::ReadableRowScan scan({source, {kFirstTeamId, 100}, {shard}, {tenant}}, destination,
+                                /*should_align_ranges=*/true);
+  while (!scan.is_finished()) ASSERT_TRUE(scan.run_step(kMebibyte).is_ok());
+  for (const auto& [key, value] : readable_rows)
+    ASSERT_EQ(*destination->get(key, ReadMode::blocking), value) << escape_bytes(key);
+  for (const auto& [range, state] : scan.get_shards().list_records()) {
+    EXPECT_EQ(state.dropped_version, state.copy == storage::CopyState::complete ? 0 : kUnknownAgeVersion);
+  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "restore/backup_client.h"
 #include "restore/restore.h"
 #include "restore/tenant_copy.h"
+#include "simulator/world/simulated_object_store.h"
 #include "unit/distributor/forced_recovery_fixture.h"
 #include "unit/feeds/feed_fixture.h"
 
@@ -19,12 +20,18 @@ class FeedAfterRestore : public FeedFixture {
     EXPECT_EQ(*cluster_.run(read_key(database_, tenant, "c/a")), "1");
   }
 
+  void raise_version(Version version) {
+    BackupClient client(cluster_.get_database());
+    if (version != 0) ASSERT_EQ(run_to_outcome(client.advance_version(version)), "ok");
+  }
+
   // Returns the positions after a commit that survives, and after one that does not.
-  std::pair<Bytes, Bytes> roll_back_disks(int restart_count) {
+  std::pair<Bytes, Bytes> roll_back_disks(int restart_count, Version raised_version = 0) {
     set_key("c/a", "kept");
     const Bytes kept_begin = get_key_after(read_head());
     std::map<Process*, DiskImage> snapshots;
     for (Process* node : cluster_.get_nodes()) snapshots.emplace(node, node->snapshot_disk());
+    raise_version(raised_version);
     for (int index = 0; index <= restart_count; ++index) {
       for (Process* node : index == 0 ? ProcessList() : cluster_.get_nodes()) node->restart();
       EXPECT_EQ(get_outcome_name(cluster_.set_value("c/a", "lost")), "ok");
@@ -73,6 +80,22 @@ TEST_F(FeedAfterRestore, ACloneAndAnImportHaveTheFeedsOfTheirSource) {
   EXPECT_EQ(read_from(""), Lines{"set c/a 1"});
 }
 
+TEST_F(FeedAfterRestore, APositionOfTheSourceFailsInAnotherCluster) {
+  const backup::StoreAccess store{{"file:///export"}};
+  ASSERT_EQ(run_to_outcome(export_tenant(database_, "default", store, progress_)), "ok");
+  world_.run_for(60s);
+  const Version lost_version = set_key("c/a", "lost");
+
+  SimulatedCluster target(2);
+  target.get_world().get_object_store("file:///export")->get_objects() =
+      world_.get_object_store("file:///export")->get_objects();
+  Database& database = target.get_database();
+  ASSERT_EQ(describe(target.run(import_tenant(database, store, "import", {}, progress_))), "ok");
+  ASSERT_EQ(describe(target.run(write_key(database, "import", "c/b", "new"))), "ok");
+  target.get_world().run_for(120s);
+  EXPECT_EQ(read_lines(target, "import", "config", make_begin_after(lost_version)), trimmed_);
+}
+
 TEST_F(FeedAfterRestore, APositionThatOldDisksHaveSkippedFails) {
   const auto [kept_begin, lost_begin] = roll_back_disks(0);
   ASSERT_LT(lost_begin, read_head());
@@ -84,6 +107,21 @@ TEST_F(FeedAfterRestore, APositionAboveTheVersionOfOldDisksFails) {
   const auto [kept_begin, lost_begin] = roll_back_disks(2);
   ASSERT_GT(lost_begin, read_head());
   EXPECT_EQ(read_from(kept_begin), Lines{"set c/a new"});
+  EXPECT_EQ(read_from(lost_begin), trimmed_);
+}
+
+TEST_F(FeedAfterRestore, APositionOfARaisedHistoryFailsAfterARaiseToTheSameVersion) {
+  constexpr Version kRaisedVersion = Version{1} << 55;
+  const auto [kept_begin, lost_begin] = roll_back_disks(0, kRaisedVersion);
+  raise_version(kRaisedVersion);
+  // The history lists only the recent timelines.
+  for (int count = 0; count < 25; ++count) {
+    cluster_.find_role(RoleKind::sequencer).restart();
+    world_.run_for(10s);
+  }
+  ASSERT_EQ(get_outcome_name(cluster_.set_value("c/a", "last")), "ok");
+  ASSERT_LT(lost_begin, read_head());
+  EXPECT_EQ(read_from(kept_begin), (Lines{"set c/a new", "set c/a last"}));
   EXPECT_EQ(read_from(lost_begin), trimmed_);
 }
 

@@ -174,6 +174,7 @@ Samples make_samples() {
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
   add_messages<ChangeFeedRequest, TrimFeedsMessage, SampleTenantRequest>(samples);
   add_messages<TrafficSurgeMessage>(samples);
+  add_messages<StoreHistoryEvidenceRequest>(samples);
   add_messages<AddRevocationsRequest>(samples);
   add_messages<BackupProgressRequest, ProbeBackupStoreRequest, BackupStatusRequest,
                RelayConfigurationRequest, BeginRestoreRequest, RenewRestoreRequest,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "cluster/call_set.h"
 #include "cluster/storage_opening.h"
 #include "runtime/combinators.h"
 
@@ -29,8 +30,7 @@ bool can_version_fence_node(const ClusterState& state) {
   return !state.team_suspension.has_value() && state.find_accepted_plan() == nullptr;
 }
 
-IncarnationRelation compare_with_state(const NodeReport& report, const ClusterState& state) {
-  HistoryPosition position = report.history_position;
+IncarnationRelation compare_with_state(HistoryPosition position, const ClusterState& state) {
   if (!can_version_fence_node(state)) position.point.version = position.point.timeline;
   return compare_with_history(position, state.history);
 }
@@ -38,7 +38,8 @@ IncarnationRelation compare_with_state(const NodeReport& report, const ClusterSt
 // Whether the node may move to the incarnation of `state` only if its unopened copy permits that.
 bool depends_on_unopened_copy(const NodeReport& report, const ClusterState& state) {
   return is_opening_storage(report) && report.history_position.point.timeline != 0 &&
-         can_version_fence_node(state) && compare_with_state(report, state) == may_move;
+         can_version_fence_node(state) &&
+         compare_with_state(report.history_position, state) == may_move;
 }
 
 }  // namespace
@@ -75,7 +76,7 @@ Status HistoryGuard::check_node(const NodeReport& report) const {
                       report.node.address.to_string(), state.history.lineage.get_id());
   }
   const auto is_excluded_by = [&](const ClusterState& value) {
-    const IncarnationRelation relation = compare_with_state(report, value);
+    const IncarnationRelation relation = compare_with_state(report.history_position, value);
     return relation == must_fence || relation == unrelated || relation == must_wait;
   };
   const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
@@ -92,12 +93,14 @@ Status HistoryGuard::check_node(const NodeReport& report) const {
 }
 
 bool HistoryGuard::may_take_view(const NodeReport& report) const {
-  const IncarnationRelation relation = compare_with_state(report, publisher_.get_view()->state);
+  const IncarnationRelation relation =
+      compare_with_state(report.history_position, publisher_.get_view()->state);
   return relation == same || relation == may_move;
 }
 
 bool HistoryGuard::is_later_node(const NodeReport& report) const {
-  return compare_with_state(report, context_.store.get_state()) == peer_is_outdated;
+  return compare_with_state(report.history_position, context_.store.get_state()) ==
+         peer_is_outdated;
 }
 
 void HistoryGuard::reconcile_nodes() {
@@ -125,6 +128,47 @@ const NodeReport* HistoryGuard::find_later_node() const {
   }
   const bool is_later = examined_node_ && is_later_node(*examined_node_);
   return is_later ? &*examined_node_ : nullptr;
+}
+
+// Of several, returns the one with the latest timeline.
+std::optional<LaterHistory> HistoryGuard::find_later_history() const {
+  const ClusterState& state = context_.store.get_state();
+  const IncarnationId incarnation = state.history.lineage.get_id();
+  std::optional<LaterHistory> latest;
+  if (const NodeReport* report = find_later_node()) {
+    latest = {report->node.address, report->newest_generation, report->history_position,
+              incarnation};
+    // The version of a running node grows, and would cause a write each time.
+    latest->position.point.version = latest->position.point.timeline;
+  }
+  for (const auto& [node, record] : context_.registry.get_records()) {
+    const std::optional<HistoryEvidence>& evidence = record.report.history_evidence;
+    if (!evidence.has_value() || !evidence->later_history.has_value()) continue;
+    const LaterHistory& stored = *evidence->later_history;
+    if (stored.register_incarnation == incarnation &&
+        compare_with_state(stored.position, state) == peer_is_outdated &&
+        (!latest || stored.position.point.timeline > latest->position.point.timeline)) {
+      latest = stored;
+    }
+  }
+  return latest;
+}
+
+Task<> HistoryGuard::store_evidence(HistoryPoint witnessed_point) {
+  const std::optional<LaterHistory> later_history = find_later_history();
+  CallSet<NodeId, rpc::Empty> calls(context_.runtime, context_.options.link_check_timeout);
+  for (const auto& [node, record] : context_.registry.get_records()) {
+    const HistoryEvidence stored = record.report.history_evidence.value_or(HistoryEvidence());
+    HistoryEvidence evidence = stored;
+    if (later_history.has_value()) evidence.later_history = later_history;
+    if (witnessed_point.version > stored.witnessed_point.version)
+      evidence.witnessed_point = witnessed_point;
+    if (evidence == stored || !context_.registry.is_alive(record)) continue;
+    calls.add(node, context_.transport.call({record.report.node.address, kNodeService},
+                                            StoreHistoryEvidenceRequest{std::move(evidence)}));
+  }
+  // The waiting recovery repeats a request that fails.
+  while (co_await calls.read_next()) continue;
 }
 
 bool HistoryGuard::has_history_forked(const NodeReport& later_node) const {
@@ -171,16 +215,15 @@ Status HistoryGuard::check_register() const {
   if (!state.conflicting_coordinators.empty()) {
     return make_fork_error(state.conflicting_coordinators.front());
   }
-  const NodeReport* report = find_later_node();
-  if (report == nullptr) return check_coordinators();
+  const std::optional<LaterHistory> later = find_later_history();
+  if (!later.has_value()) return check_coordinators();
   CIRRUS_PROBE("a node knows a newer generation than the claimed register");
   return make_error(ErrorCode::unavailable,
                     "node {} knows generation {}, but the register ends at generation {} and lacks "
                     "it; start the coordinators that have current disks, or run `cirruskv "
                     "force-coordinators` with this node among the addresses; after a restore from "
                     "snapshots, instead stop every node and run `cirruskv mark-restored`",
-                    report->node.address.to_string(), report->newest_generation,
-                    get_last_generation(state));
+                    later->node.to_string(), later->generation, get_last_generation(state));
 }
 
 Task<> HistoryGuard::monitor_nodes() {

@@ -37,6 +37,11 @@ class HistoryGuard {
   // Returns the report of a node that has seen a published state which the register lacks, or null.
   const NodeReport* find_later_node() const;
 
+  // Has each registered node store the later history, if there is one, and `witnessed_point`,
+  // unless it has a later point. The wait for an operator then outlasts the node that has caused
+  // it.
+  Task<> store_evidence(HistoryPoint witnessed_point = {});
+
   // Whether `later_node` proves that two histories have served. Otherwise the
   // register may only be outdated, and a write would give it the newest stamp.
   bool has_history_forked(const NodeReport& later_node) const;
@@ -44,13 +49,14 @@ class HistoryGuard {
   // Whether a coordinator has stored a later claimant's value, such as that of a forced change.
   bool is_claim_superseded() const;
 
-  // Fails if find_later_node() has a result, if the register records a fork, or if every majority
-  // of its coordinators has a node of a forked history.
+  // Fails if find_later_node() has a result, if the register or a node records an earlier one, or
+  // if every majority of the coordinators has a node of a forked history.
   Status check_register() const;
 
  private:
   Status check_node(const NodeReport& report) const;
   Status check_coordinators() const;
+  std::optional<LaterHistory> find_later_history() const;
   Task<> monitor_nodes();
   Task<> inform_superseded_coordinators();
   Task<bool> inform_coordinator(NodeInfo node, RegisterValue value);

@@ -11,6 +11,7 @@ namespace cirrus::controller {
 namespace {
 
 constexpr Duration kFirstRetryDelay = 10ms;
+constexpr size_t kMaxRaisedTimelineCount = 32;
 
 // Covers every version of `generation` that a registered node holds, so that the incarnation fences
 // none of the nodes that its first recovery has taken into account.
@@ -20,6 +21,16 @@ Version find_fork_version(const ControllerContext& context, const Generation& ge
     version = std::max(version, applied_version);
   }
   return version;
+}
+
+bool is_raise_after_branch(const ClusterState& state, Version recovery_version) {
+  return state.history.branch_version != 0 && state.configuration.min_version > recovery_version;
+}
+
+void record_raise(History& history) {
+  std::vector<Timeline>& raises = history.raised_timelines;
+  raises.push_back(history.timelines.back());
+  if (raises.size() > kMaxRaisedTimelineCount) raises.erase(raises.begin());
 }
 
 // Unless `point` is continuous and not forced, the register records more of it than the version.
@@ -92,9 +103,12 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   if (fence.has_value()) point = include_late_replies(*fence, *point);
   CIRRUS_CO_RETURN_IF_ERROR(point);
   const RecoveryKind kind = classify_recovery(*point);
-  const Version start_version =
-      draw_start_version(std::max(point->recovery_version, state.configuration.min_version),
-                         state.limits, kind, context_.runtime.get_random());
+  // The abandoned history may have been raised to the same version.
+  const bool needs_jump =
+      kind == RecoveryKind::lossless && is_raise_after_branch(state, point->recovery_version);
+  const Version start_version = draw_start_version(
+      std::max(point->recovery_version, state.configuration.min_version), state.limits,
+      needs_jump ? RecoveryKind::unproven : kind, context_.runtime.get_random());
   const GenerationLayout layout{.generation = {.id = context_.store.get_ballot(),
                                                .begin_version = point->begin_version,
                                                .recovery_version = point->recovery_version,
@@ -131,6 +145,7 @@ Task<Status> Recovery::claim_register() {
   history_guard_.reconcile_nodes();
   const Status checked = history_guard_.check_register();
   if (checked.is_ok()) co_return checked;
+  co_await history_guard_.store_evidence();
   report_progress(RecoveryPhase::claim, "an operator's choice of the history");
   // A successor could only wait too, and `status` would lack the advice during each election.
   last_progress_time_ = context_.registry.get_clock();
@@ -151,15 +166,19 @@ Task<Status> Recovery::write_waiting_requests() {
 }
 
 // The witness may have that version only in its memory, so the wait for the current logs must not
-// depend on it, or on this controller. A marked restore waits for an operator anyway.
+// depend on it, or on this controller. The nodes store it at once. The register follows once they
+// have registered, and outlasts their replacement. A marked restore waits for an operator anyway.
 Task<Status> Recovery::write_witnessed_version(const LogFence& fence) {
   const ClusterState& stored = context_.store.get_state();
   const Version version = get_known_committed_version(false);
   const Generation& generation = stored.generations.back();
   if (version <= generation.witnessed_version.value_or(generation.start_version) ||
       !fence.has_group_without(version) || is_forced() ||
-      stored.history.lineage.has_pending_restore() ||
-      context_.registry.get_clock() - start_time_ < context_.options.max_registration_wait) {
+      stored.history.lineage.has_pending_restore()) {
+    co_return Status();
+  }
+  if (context_.registry.get_clock() - start_time_ < context_.options.max_registration_wait) {
+    co_await history_guard_.store_evidence({generation.start_version, version});
     co_return Status();
   }
   CIRRUS_PROBE("a recovery records a committed version that the logs lack");
@@ -329,8 +348,7 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
   }
   const Status status = team_wait_->check_registrations();
   if (status.is_ok()) return point;
-  // A successor would begin this wait again, so it is no reason to resign.
-  last_progress_time_ = context_.registry.get_clock();
+  if (team_wait_->poll_progress()) last_progress_time_ = context_.registry.get_clock();
   return status.get_error();
 }
 
@@ -431,6 +449,8 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
                 generation.recovery_version < generation.start_version);
   const Version recovery_version = generation.recovery_version;
   append_generation(state, std::move(generation), kind);
+  if (kind == RecoveryKind::lossless && is_raise_after_branch(state, recovery_version))
+    record_raise(state.history);
   state.history.timelines.back().unproven_logs = std::move(unproven_logs);
   if (kind == RecoveryKind::forced) {
     state.history.timelines.back().forecast_version = checked_plan_.newest_version;

@@ -40,8 +40,7 @@ class Recovery {
   // How long the recovery has lacked the coordinators, the old logs or the nodes to recruit.
   Duration get_blocked_duration() const;
 
-  // Whether the recovery has begun the wait for the teams, which a successor would repeat even
-  // after absent_team_wait.
+  // Whether the recovery has begun the wait for the teams, which a successor would repeat.
   bool has_wait_state() const;
 
  private:

@@ -1,6 +1,9 @@
 #include "roles/controller/recovery/team_wait.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <set>
 
 #include "cluster/storage_opening.h"
 #include "roles/controller/state_changes.h"
@@ -8,26 +11,56 @@
 namespace cirrus::controller {
 namespace {
 
-// Omits the members that are still copying.
-std::vector<const NodeReport*> list_running_members(const Team& team,
-                                                    const NodeRegistry& registry) {
-  std::vector<const NodeReport*> reports;
+constexpr std::string_view kRecoverCommand = "cirruskv recover --accept-data-loss";
+
+// A process that has restarted knows a committed version only from its copy.
+bool knows_committed_version(const NodeReport& report) {
+  return report.has_seen_running_generation ||
+         (report.storage.has_value() && report.storage->committed_version > 0);
+}
+
+// Returns ok if a ready member of `team` can show that the logs are old, or if it has none.
+Status check_members(const Team& team, const NodeRegistry& registry) {
+  std::vector<std::string> addresses;
+  const NodeReport* opening_member = nullptr;
   for (const TeamMember& member : team.members) {
+    if (!member.is_ready) continue;
+    addresses.push_back(member.node.address.to_string());
     const NodeRecord* record = registry.find_node(member.node.id);
-    if (!member.is_ready || record == nullptr) continue;
-    if (registry.is_alive(*record) || registry.is_relayed(*record))
-      reports.push_back(&record->report);
+    if (record == nullptr || (!registry.is_alive(*record) && !registry.is_relayed(*record)))
+      continue;
+    if (is_opening_storage(record->report)) {
+      opening_member = &record->report;
+    } else if (knows_committed_version(record->report)) {
+      return {};
+    }
   }
-  return reports;
+  if (addresses.empty()) return {};
+  return make_error(
+      ErrorCode::unavailable, "a member of team {}, because all logs of a group have restarted: {}",
+      team.id,
+      opening_member != nullptr
+          ? describe_opening_wait(opening_member->node.address)
+          : fmt::format("start one of {} with its copy, or resume the other teams with `{}`",
+                        fmt::join(addresses, ", "), kRecoverCommand));
+}
+
+// These teams have handed all their shards to another one in a swap, and their last running member
+// may have joined it.
+std::set<TeamId> find_swapped_sources(const Metadata& metadata) {
+  std::set<TeamId> teams;
+  for (const auto shard : metadata.get_shards()) {
+    if (shard.value.is_swapped) teams.insert(shard.value.destination);
+  }
+  if (teams.empty()) return teams;
+  for (const auto shard : metadata.get_shards()) teams.erase(shard.value.owner);
+  return teams;
 }
 
 }  // namespace
 
 TeamWait::TeamWait(const ControllerContext& context, Version recovery_version)
-    : context_(context),
-      recovery_version_(recovery_version),
-      deadline_(context.registry.get_clock() + context.options.absent_team_wait),
-      follower_(context.transport, views_) {
+    : context_(context), recovery_version_(recovery_version), follower_(context.transport, views_) {
   ClusterView view{.state = context.store.get_state()};
   update_addresses(view.state, context.registry);
   // Only a successor makes the logs serve the versions that they do not know to be committed.
@@ -38,26 +71,30 @@ TeamWait::TeamWait(const ControllerContext& context, Version recovery_version)
 }
 
 Status TeamWait::check_registrations() const {
-  const NodeRegistry& registry = context_.registry;
-  const auto wait_until_deadline = [&](std::string_view subject) -> Status {
-    if (registry.get_clock() >= deadline_) return {};
+  if (follower_.get_position() < recovery_version_) {
     return make_error(ErrorCode::unavailable,
-                      "{}, for at most {:.0f} s, because all logs of a group have restarted",
-                      subject, to_seconds(context_.options.absent_team_wait));
-  };
-  if (follower_.get_position() < recovery_version_) return wait_until_deadline("the list of teams");
-  for (const auto& [id, team] : follower_.get_metadata().get_teams()) {
-    const std::vector<const NodeReport*> reports = list_running_members(team, registry);
-    if (reports.empty()) {
-      CIRRUS_RETURN_IF_ERROR(wait_until_deadline(fmt::format("a member of team {}", id)));
-    } else if (std::ranges::all_of(reports,
-                                   [](auto report) { return is_opening_storage(*report); })) {
-      return make_error(ErrorCode::unavailable,
-                        "a member of team {}, because all logs of a group have restarted: {}", id,
-                        describe_opening_wait(reports.front()->node.address));
-    }
+                      "the list of teams, because all logs of a group have restarted; start the "
+                      "nodes with the logs of earlier generations, or run `cirruskv recover` if "
+                      "those are lost");
+  }
+  const Metadata& metadata = follower_.get_metadata();
+  for (const auto& [id, team] : metadata.get_teams()) {
+    Status status = check_members(team, context_.registry);
+    if (!status.is_ok() && !find_swapped_sources(metadata).contains(id)) return status;
   }
   return {};
+}
+
+// A registered node of another zone would relay the reports of a member that cannot connect.
+bool TeamWait::poll_progress() {
+  const Version position = follower_.get_position();
+  if (position < recovery_version_) return std::exchange(polled_position_, position) != position;
+  const NodeRegistry& registry = context_.registry;
+  return registry.find_opening_node().has_value() ||
+         std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
+           return entry.second.report.node.zone != context_.node.zone &&
+                  registry.is_alive(entry.second);
+         });
 }
 
 }  // namespace cirrus::controller

@@ -6,7 +6,8 @@
 namespace cirrus::controller {
 
 // The wait for one member of each storage team. If every log of a group has an old disk, only a
-// storage node can know that later versions are committed.
+// storage node can know that later versions are committed. The wait has no timeout, because only an
+// operator may accept the loss of those versions.
 class TeamWait {
  public:
   // Reads the teams at `recovery_version` from the fenced logs of the claimed state. After a
@@ -15,14 +16,17 @@ class TeamWait {
 
   Version get_recovery_version() const { return recovery_version_; }
 
-  // Fails with unavailable and a message that names what is missing: until absent_team_wait has
-  // passed, and for as long as all running members of a team are opening their copies.
+  // Fails with unavailable and a message that names what is missing.
   Status check_registrations() const;
+
+  // Whether the wait has advanced since the last call, or another controller would have to wait
+  // too. Otherwise this controller may be the one that is cut off.
+  bool poll_progress();
 
  private:
   ControllerContext context_;
   Version recovery_version_;
-  Duration deadline_;
+  Version polled_position_ = 0;  // Of `follower_`.
   ViewHolder views_;
   MetadataFollower follower_;
 };

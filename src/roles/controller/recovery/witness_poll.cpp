@@ -13,6 +13,7 @@ Version get_reported_version(const NodeReport& report, Version start_version) {
   };
   include_point(report.committed_point);
   include_point(report.metadata_position);
+  if (report.history_evidence.has_value()) include_point(report.history_evidence->witnessed_point);
   if (const auto& storage = report.storage) {
     include_point({storage->timeline, storage->committed_version});
   }

@@ -92,6 +92,13 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
       co_await scan_streams(context_.transport, context_.views, std::move(plan));
   CIRRUS_CO_RETURN_IF_ERROR(scans);
   stream_scans_ = *std::move(scans);
+  const SalvageSources sources(context_.metadata.get_metadata(), get_state(), inventory_);
+  // Reset metadata has only tenants that the salvage has added, with their newest records.
+  if (is_metadata_outdated(sources) && !sources.get_metadata().is_reset()) {
+    const Status status = co_await fetch_known_tenants(
+        context_.transport, running_nodes, make_lost_metadata_request(sources), lost_tenants_);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
   co_return co_await fetch_known_tenants(context_.transport, running_nodes,
                                          make_tenant_request(context_.metadata.get_metadata()),
                                          known_tenants_);
@@ -208,8 +215,11 @@ Changes Salvager::plan_changes(const Metadata& metadata) {
                     continuing_nodes));
   }
 
-  Changes tenant_changes = plan_tenant_step(metadata, select_tenants(sources, blocked_teams),
-                                            index_tenants(known_tenants_.tenants));
+  Changes tenant_changes =
+      plan_tenant_step(metadata, select_tenants(sources, blocked_teams),
+                       index_tenants(known_tenants_.tenants), sources.get_newest_version());
+  if (tenant_changes.empty() && is_metadata_outdated(sources))
+    tenant_changes = plan_record_step(sources, lost_tenants_);
   if (!tenant_changes.empty()) {
     progress_ = {"the restoration of tenants"};
     return tenant_changes;

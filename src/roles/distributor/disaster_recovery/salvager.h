@@ -44,7 +44,8 @@ class Salvager {
   Instant close_deadline_;  // Of the wait for changing copies. Stranding copies extends it.
   CopyInventory inventory_;
   std::set<NodeId> nodes_to_strand_;
-  KnownTenants known_tenants_;
+  KnownTenants known_tenants_;  // Those whose creation the metadata lacks.
+  KnownTenants lost_tenants_;   // Of the newest metadata that the logs lack.
   StreamScans stream_scans_;
   PlanProgress progress_{"the inventories of the storage nodes"};
 };

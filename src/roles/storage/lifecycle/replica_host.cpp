@@ -65,6 +65,17 @@ Task<> ReplicaHost::stop_following() {
   }
 }
 
+// The replica may close at any suspension, so this polls it.
+Task<> ReplicaHost::persist_before_exit() {
+  constexpr Duration kPollInterval = 5ms;
+  if (!is_open()) co_return;
+  const Version version = replica_->get_committed_point().version;
+  while (is_open() && !is_awaiting_space() && replica_->get_progress().durable_version < version) {
+    replica_->prepare_for_exit();
+    co_await sleep_for(kPollInterval);
+  }
+}
+
 void ReplicaHost::close_replica() {
   if (!is_open()) return;
   lifecycle_.record_close(replica_->get_committed_point());

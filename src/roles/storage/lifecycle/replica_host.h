@@ -36,6 +36,8 @@ class ReplicaHost {
   // Makes the committed versions durable, and closes the copy as a stale one. It may wait for disk
   // space without limit. Requires: is_open().
   Task<> stop_following();
+  // See StorageRole. The replica stays open, but no longer serves the endpoint.
+  Task<> persist_before_exit();
   void close_replica();
   // The distributor counts the copy once the member's retention version is durable.
   void request_recoverable_copy();

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "roles/storage/persistence/engine.h"
+
 namespace cirrus::native_engine {
 namespace {
 
@@ -12,7 +14,9 @@ uint64_t get_table_number(const std::shared_ptr<const Table>& table) {
 
 using TableMap = std::map<uint64_t, std::shared_ptr<const Table>>;
 
-Result<TableMap> open_tables(TableContext& context, const std::vector<RunRecord>& runs) {
+// With `may_omit_tables`, a missing or damaged table has a null entry.
+Result<TableMap> open_tables(TableContext& context, const std::vector<RunRecord>& runs,
+                             bool may_omit_tables) {
   TableMap tables;
   std::vector<TableRecord> records;
   for (const RunRecord& run : runs) {
@@ -24,10 +28,22 @@ Result<TableMap> open_tables(TableContext& context, const std::vector<RunRecord>
   context.environment->run_jobs(
       records.size(), [&](size_t index) { results[index] = Table::open(context, records[index]); });
   for (const Result<std::shared_ptr<const Table>>& table : results) {
+    if (may_omit_tables && table.has_error(ErrorCode::data_corrupt)) continue;
     CIRRUS_RETURN_IF_ERROR(table);
     tables[get_table_number(*table)] = *table;
   }
   return tables;
+}
+
+// Only a table knows its bounds, so the range of an omitted slice may extend to the `open_slices`
+// of its run, of which `preceding_count` precede it.
+KeyRange bound_omitted_slice(const SliceRecord& omitted, const std::vector<Slice>& open_slices,
+                             size_t preceding_count) {
+  const bool is_last = preceding_count == open_slices.size();
+  return {omitted.begin_key.value_or(preceding_count == 0 ? Bytes()
+                                                          : open_slices[preceding_count - 1].end),
+          omitted.end_key.value_or(is_last ? Bytes(kEngineKeyEnd)
+                                           : open_slices[preceding_count].begin)};
 }
 
 }  // namespace
@@ -169,16 +185,22 @@ std::vector<RunRecord> RunSet::make_records() const {
   return records;
 }
 
-Result<RunSet> RunSet::open(TableContext& context, const std::vector<RunRecord>& records) {
-  const Result<TableMap> tables = open_tables(context, records);
+Result<RunSet> RunSet::open(TableContext& context, const std::vector<RunRecord>& records,
+                            std::vector<KeyRange>* omitted_ranges) {
+  const Result<TableMap> tables = open_tables(context, records, omitted_ranges != nullptr);
   CIRRUS_RETURN_IF_ERROR(tables);
   RunSet set;
   for (const RunRecord& record : records) {
     bool is_valid = record.id < context.next_table_number &&
                     (set.runs_.empty() || record.id < set.runs_.back()->id);
     std::vector<Slice> slices;
+    std::vector<std::pair<const SliceRecord*, size_t>> omitted_slices;
     for (const SliceRecord& entry : record.slices) {
       const std::shared_ptr<const Table>& table = tables->at(entry.table.number);
+      if (table == nullptr) {
+        omitted_slices.emplace_back(&entry, slices.size());
+        continue;
+      }
       const BytesView begin = entry.begin_key ? *entry.begin_key : table->get_begin_key();
       const BytesView end = entry.end_key ? *entry.end_key : table->get_end_key();
       is_valid &= table->get_begin_key() <= begin && begin < end && end <= table->get_end_key() &&
@@ -189,6 +211,8 @@ Result<RunSet> RunSet::open(TableContext& context, const std::vector<RunRecord>&
       return make_error(ErrorCode::data_corrupt, "the manifest in {} has the malformed run {}",
                         context.directory, record.id);
     }
+    for (const auto& [entry, preceding_count] : omitted_slices)
+      omitted_ranges->push_back(bound_omitted_slice(*entry, slices, preceding_count));
     set.replace_run(record.id, record.tier, std::move(slices));
   }
   return set;

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "base/key_range.h"
 #include "roles/storage/native/files/table.h"
 
 namespace cirrus::native_engine {
@@ -83,7 +84,9 @@ class RunSet {
   void add_slices(uint64_t id, uint32_t tier, std::vector<Slice> slices);
 
   std::vector<RunRecord> make_records() const;
-  static Result<RunSet> open(TableContext& context, const std::vector<RunRecord>& records);
+  // See EngineOptions::omitted_ranges.
+  static Result<RunSet> open(TableContext& context, const std::vector<RunRecord>& records,
+                             std::vector<KeyRange>* omitted_ranges);
 
  private:
   void replace_run(uint64_t id, uint32_t tier, std::vector<Slice> slices);

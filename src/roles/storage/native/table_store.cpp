@@ -72,8 +72,12 @@ Status TableStore::open() {
   for (const uint64_t number : *numbers) next_number = std::max(next_number, number + 1);
   context_.next_table_number = next_number;
   sequence_number_ = manifest->sequence_number;
-  Result<RunSet> runs = RunSet::open(context_, manifest->runs);
+  Result<RunSet> runs = RunSet::open(context_, manifest->runs, options_.omitted_ranges);
   CIRRUS_RETURN_IF_ERROR(runs);
+  if (options_.omitted_ranges != nullptr && !options_.omitted_ranges->empty()) {
+    failure_ = make_error(ErrorCode::data_corrupt, "the engine in {} lacks some of its tables",
+                          options_.directory);
+  }
   current_ = std::make_shared<RunSet>(*std::move(runs));
   live_tables_ = current_->list_tables();
   for (const uint64_t number : *numbers) {

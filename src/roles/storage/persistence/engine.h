@@ -171,6 +171,10 @@ struct EngineOptions {
   size_t block_cache_bytes = 0;
   // The usual size of a large batch. File and level sizes derive from it.
   size_t write_buffer_bytes = 0;
+  // If set, the native engine opens without the tables that are missing or have a damaged
+  // directory, and appends ranges that contain their keys. Reads there may return outdated or
+  // deleted rows. Such an engine refuses writes. The pointer is used only during the opening.
+  std::vector<KeyRange>* omitted_ranges = nullptr;
 };
 
 // Blocking. The server passes RocksDB; the simulator also has a model. After disk_full the call

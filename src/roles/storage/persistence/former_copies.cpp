@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/disaster_recovery/quarantine.h"
+#include "roles/storage/persistence/damaged_copy.h"
 #include "runtime/record_file.h"
 
 namespace cirrus::storage {
@@ -42,7 +43,7 @@ Status remove_copy_description(FileSystem& file_system, const std::string& direc
 
 Result<OpenedFormerCopy> open_former_copy(FileSystem& file_system, const EngineOpener& open_engine,
                                           const StorageOptions& options, uint64_t id,
-                                          Version version) {
+                                          Version version, bool is_damaged) {
   const Result<CopiesByDirectory> copies = read_copy_descriptions(file_system);
   CIRRUS_RETURN_IF_ERROR(copies);
   // After a restore of the data directory, two states of an engine may have the same id.
@@ -56,9 +57,9 @@ Result<OpenedFormerCopy> open_former_copy(FileSystem& file_system, const EngineO
   auto [directory, copy] = *found;
   EngineOptions engine_options = make_engine_options(options, id);
   engine_options.directory = directory;
-  const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, engine_options);
-  CIRRUS_RETURN_IF_ERROR(engine);
-  Result<StoredReplica> stored = load_replica(*engine, copy.description.team);
+  Result<StoredReplica> stored =
+      is_damaged ? open_damaged_copy(file_system, open_engine, engine_options, copy.description)
+                 : open_exact_copy(file_system, open_engine, engine_options, copy.description.team);
   CIRRUS_RETURN_IF_ERROR(stored);
   if (stored->marker.version != version) {
     return make_error(ErrorCode::data_corrupt, "{} has version {}, expected version {}", directory,

@@ -25,10 +25,11 @@ struct OpenedFormerCopy {
   StoredReplica stored;
 };
 
-// Opens the copy with `id` and `version`. Fails with file_not_found if it has no description.
+// Opens the copy with `id` and `version`. Fails with file_not_found if it has no description. See
+// open_damaged_copy() for `is_damaged`.
 Result<OpenedFormerCopy> open_former_copy(FileSystem& file_system, const EngineOpener& open_engine,
                                           const StorageOptions& options, uint64_t id,
-                                          Version version);
+                                          Version version, bool is_damaged = false);
 
 // Reads the descriptions for each request, because an operator may move a directory at any time.
 class FormerCopyService {

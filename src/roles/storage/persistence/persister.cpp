@@ -14,6 +14,11 @@ constexpr Duration kExpiryInterval = 200ms;
 constexpr Duration kBudgetInterval = 100ms;
 constexpr Duration kShortBudgetInterval = 20ms;
 
+// A disk that needs longer for a batch counts as lagging.
+constexpr Duration kMaxBatchDuration = 5s;
+
+constexpr uint64_t kUnpacedBytesPerSecond = 64 * kGibibyte;
+
 constexpr size_t kMaxSampledRowCount = 256;
 
 }  // namespace
@@ -29,6 +34,18 @@ void Persister::schedule_batch() {
   batch_size_fraction_ = 1 - runtime.get_random().draw_fraction() / 2;
   next_batch_time_ = runtime.get_time() + from_seconds(to_seconds(state_.options.persist_interval) *
                                                        batch_size_fraction_);
+}
+
+void Persister::end_pacing() {
+  is_paced_ = false;
+  state_.engine->set_write_rate(choose_write_rate());
+}
+
+Duration Persister::get_max_unpersisted_duration() const {
+  const ClusterView* view = state_.context.views.get().get();
+  const Version read_window = (view == nullptr ? VersionLimits() : view->state.limits).read_window;
+  return Duration(1s) / kVersionsPerSecond * read_window + state_.options.persist_interval +
+         kMaxBatchDuration;
 }
 
 Task<> Persister::persist_batches() {
@@ -199,6 +216,7 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
 
 // Writes are slow while memory has room, and ever faster as unpersisted changes fill it.
 uint64_t Persister::choose_write_rate() const {
+  if (!is_paced_) return kUnpacedBytesPerSecond;
   const double load = static_cast<double>(state_.rows.get_unpersisted_bytes()) /
                       static_cast<double>(state_.memory.get_budget().get_max_unpersisted_bytes());
   const double headroom = std::clamp(2 * (1 - load), 0.1, 1.0);

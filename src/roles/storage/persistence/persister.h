@@ -15,6 +15,11 @@ class Persister {
   Task<> persist_batches();
   Task<> adapt_budget();
 
+  void end_pacing();
+
+  // How long a committed version stays only in memory, unless the disk lags.
+  Duration get_max_unpersisted_duration() const;
+
   bool is_awaiting_space() const { return state_.memory.is_batch_awaiting_space(); }
 
   // These describe the engine.
@@ -49,6 +54,7 @@ class Persister {
   Instant next_batch_time_;
   // The next batch begins at this share of the batch size.
   double batch_size_fraction_ = 1;
+  bool is_paced_ = true;
 };
 
 }  // namespace cirrus::storage

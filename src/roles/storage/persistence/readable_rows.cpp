@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/salvage_messages.h"
+
 namespace cirrus::storage {
 namespace {
 
@@ -54,6 +56,14 @@ KeyRange extend_to_shard_boundaries(KeyRange range) {
   return range;
 }
 
+void mark_age_unknown(const KeyRange& range, ShardMap& shards) {
+  for (const auto& [part, state] : shards.list_intersecting(range)) {
+    if (state.copy != CopyState::complete && state.dropped_version == 0) continue;
+    const CopyState copy = state.copy == CopyState::complete ? CopyState::incomplete : state.copy;
+    shards.assign(part, {copy, state.is_owned, kUnknownAgeVersion});
+  }
+}
+
 void UnreadableRanges::add_range(KeyRange range) {
   if (range.is_empty()) return;
   if (!entries_.empty() && range.begin <= entries_.back().range.end) {
@@ -67,6 +77,7 @@ void UnreadableRanges::add_range(KeyRange range) {
 
 void UnreadableRanges::merge_to_limit() {
   if (entries_.size() <= kMaxRangeCount) return;
+  has_merged_gaps_ = true;
   std::vector<std::pair<uint64_t, size_t>> gaps;
   for (size_t index = 1; index < entries_.size(); ++index) {
     gaps.emplace_back(entries_[index].preceding_readable_bytes, index);
@@ -137,6 +148,10 @@ void ReadableRowScan::skip_unreadable_range(KeyRange range) {
 Status ReadableRowScan::finish_copy() {
   EngineBatch batch;
   for (const KeyRange& range : unreadable_ranges_.take_ranges()) {
+    if (should_align_ranges_ && unreadable_ranges_.has_merged_gaps()) {
+      mark_age_unknown(range, shards_);
+      continue;
+    }
     // An aligned or merged range contains copied rows.
     batch.cleared_ranges.push_back({range.begin, range.end});
     for (auto [part, state] : shards_.list_intersecting(range)) {

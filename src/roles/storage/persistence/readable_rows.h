@@ -8,6 +8,10 @@ namespace cirrus::storage {
 // boundaries.
 KeyRange extend_to_shard_boundaries(KeyRange range);
 
+// Makes the complete parts of `range` incomplete, and gives them and its dropped rows
+// kUnknownAgeVersion. A plan then prefers any other copy of them, and lists them as a loss.
+void mark_age_unknown(const KeyRange& range, ShardMap& shards);
+
 // Collects the unreadable ranges of a scan in key order. Invariant: the result contains each added
 // range. Beyond its limit, it also contains the gaps with the fewest readable bytes.
 class UnreadableRanges {
@@ -21,6 +25,8 @@ class UnreadableRanges {
 
   // The result is sorted and disjoint.
   std::vector<KeyRange> take_ranges();
+  // Whether the result of take_ranges() contains readable gaps.
+  bool has_merged_gaps() const { return has_merged_gaps_; }
 
  private:
   struct Entry {
@@ -32,6 +38,7 @@ class UnreadableRanges {
 
   std::vector<Entry> entries_;
   uint64_t readable_bytes_ = 0;
+  bool has_merged_gaps_ = false;
 };
 
 // Reads a damaged copy in key order, and records the ranges in which reads fail. It changes nothing
@@ -39,7 +46,8 @@ class UnreadableRanges {
 class ReadableRowScan {
  public:
   // The rows are written to the empty engine `destination`, unless it is null. With
-  // `should_align_ranges`, each unreadable range extends to keys at which a shard may begin.
+  // `should_align_ranges`, each unreadable range extends to keys at which a shard may begin, and
+  // merged ranges keep their readable rows, as rows of unknown age.
   ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> destination,
                   bool should_align_ranges = false);
 

@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
+#include "roles/storage/persistence/damaged_copy.h"
 #include "roles/storage/transfer/checkpoint_receiver.h"
 #include "roles/storage/transfer/transfer_messages.h"
 
@@ -383,9 +384,12 @@ Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(std::optional<uint64
   auto open_engines = [scan, &file_system = disk.get_file_system(), open_engine = open_engine_,
                        options = options_, manifest = *manifest_, destination_id,
                        should_align_ranges]() -> Status {
-    const auto engine = open_engine(file_system, make_engine_options(options, manifest.engine_id));
-    CIRRUS_RETURN_IF_ERROR(engine);
-    Result<StoredReplica> source = load_replica(*engine, manifest.membership.team);
+    const EngineOptions source_options = make_engine_options(options, manifest.engine_id);
+    const TeamId team = manifest.membership.team;
+    // Only a lossy recovery may use rows of unknown age.
+    Result<StoredReplica> source =
+        should_align_ranges ? open_damaged_copy(file_system, open_engine, source_options, team)
+                            : open_exact_copy(file_system, open_engine, source_options, team);
     CIRRUS_RETURN_IF_ERROR(source);
     Result<std::shared_ptr<Engine>> destination = std::shared_ptr<Engine>();
     if (destination_id.has_value()) {

@@ -40,7 +40,7 @@ Task<Status> extract_former_rows(Disk& disk, StorageOptions options, EngineOpene
   const auto scan = std::make_shared<std::optional<ReadableRowScan>>();
   auto open_engines = [=, &file_system]() -> Result<OpenedFormerCopy> {
     Result<OpenedFormerCopy> source =
-        open_former_copy(file_system, open_engine, options, id, version);
+        open_former_copy(file_system, open_engine, options, id, version, /*is_damaged=*/true);
     CIRRUS_RETURN_IF_ERROR(source);
     CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(destination.directory));
     const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, destination);

@@ -1,0 +1,48 @@
+# Losses that no protocol can prevent
+
+Four limits of `docs/guarantees.md` were suspected to be bugs. For each, a model looked for a fix and found two executions that the deciding process cannot tell apart, one of which
+another promise requires it to serve. These are arguments, not measurements.
+
+## A resumed log whose witness held no transaction role
+
+Log A resumes from a memory snapshot at version V. Logs B and C are down, and so is every process that knew of the later commit. An idle process W of another zone has kept running.
+
+| Execution | What A and W hold | Required |
+|---|---|---|
+| The zones of B and C fail at V, with the transaction roles. | A has V, and W knows at most V. | Recover from A: commits survive and resume after the loss of two zones. |
+| V + 1 is acknowledged, the same zones fail, and A resumes at V. | The same | Wait |
+
+W can differ only if it hears of V + 1 before the acknowledgment. That makes it a fourth log, and the argument then holds with one more failure. All three replicas of V + 1 are gone in the second
+execution, which is beyond the two tolerated failures. Storage nodes and metadata followers already close the gap a little later, and B and C keep V + 1 if they return.
+
+The other half of that suspicion had a fix. A witnessed version was volatile for 500 ms, and [now is for one round trip and one sync](bugs/bug-fork-evidence-is-forgotten.md).
+
+## A new client and the 0.6 s
+
+The client's file names X, Y and Z. X runs a history in which Y and Z are former coordinators, and those two are silent.
+
+| Execution | Required |
+|---|---|
+| Y and Z were replaced and switched off, and the cluster later lost power. | Serve: a cluster file works while one of its addresses has a running node. |
+| X was restored without a mark. Y and Z are the majority of a later history that has reused them, and are slow or cut off. | Wait |
+
+The file and X's disk are the same in both, because a restart and an unmarked restore leave the same disk. Only a reply of Y or Z differs, and it may take any time. So every finite timeout fails the second
+execution, and an infinite one the first. A longer timeout delays each client with an outdated file by that much. Stored evidence does decide: the `.incarnation` file after a forced command, which
+[read-only clients now keep too](bugs/bug-unwritable-incarnation-file-is-silent.md).
+
+## A cut-off majority of the old coordinators
+
+The operator runs `force-coordinators` on a minority, while the majority and its logs are cut off from it. The majority receives the same messages as after a crash of that minority, when it must
+resume commits. A lease would have to be renewed by the minority, whose crash would then stop the cluster. The command cannot wait for the majority either, since it exists for the case that this is gone.
+So the manual has the operator stop those nodes. At the first contact they are fenced, and their disks keep the commits.
+
+## Rows behind a gap in the logs
+
+| Suspicion | Result |
+|---|---|
+| Rows between over 1,000 damaged ranges | [Fixed](bugs/bug-recover-gives-up-copy-for-one-table.md) |
+| Commits in later logs, after the end of an old log | The mutations between that end and the later log are on no disk. |
+| Commits after an earlier plan whose logs were old, for a copy from before that plan | The same: that plan took the versions above its logs from copies, so no stream has them. |
+
+Mutations after a gap do not determine a state. An `add` has an unknown base, a row that the gap has cleared would remain, and a `set` may depend on a lost one. Applying them would give rows that no version
+ever had, whereas the copy at the gap is exact. The plan lists the later commits as a loss that needs its id, and the logs stay in quarantine.
