@@ -16,7 +16,8 @@ std::string convert_to_seconds(std::string& text, const DurationSyntax& syntax) 
   int64_t count = 0;
   const auto [suffix, error] = std::from_chars(text.data(), text.data() + text.size(), count);
   if (CLI::detail::trim_copy(suffix) == "M") {
-    return fmt::format("'{}' may mean minutes or months; use m for minutes, or d for days", text);
+    return fmt::format("'{}' is not clearly minutes or months; use m for minutes, or d for days",
+                       text);
   }
   const std::string unit_name = CLI::detail::to_lower(CLI::detail::trim_copy(suffix));
   const auto unit = kUnitSeconds.find(unit_name.empty() && !syntax.requires_unit ? "s" : unit_name);

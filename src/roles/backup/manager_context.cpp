@@ -19,7 +19,12 @@ bool ManagerContext::is_restore_running() const {
   return is_store_leased(role.metadata.get_metadata(), configuration.destination.store_id);
 }
 
+std::optional<CompletedPass> ManagerContext::find_announced_pass(const ChainState& state) const {
+  return state.retention < configuration.retention ? std::nullopt : state.announced_first_pass;
+}
+
 void ManagerContext::apply_pending_changes(ChainState& state) const {
+  state.announced_first_pass = find_announced_pass(state);
   const auto& [chosen_pass, first_pass, oldest_sequence, lost_spans] = pending_changes;
   if (chosen_pass.has_value() &&
       chosen_pass->last_sequence >

@@ -53,6 +53,8 @@ struct ManagerContext {
   bool can_continue_chain() const;
   bool is_restore_running() const;
 
+  // Returns the pass that `state` announces, unless the retention has been raised since.
+  std::optional<CompletedPass> find_announced_pass(const ChainState& state) const;
   void apply_pending_changes(ChainState& state) const;
   // Returns the state of `manifest` with the pending changes. Requires: `manifest` is set.
   ChainState compute_state() const;

@@ -30,7 +30,7 @@ Task<> Retention::run_periodically() {
   while (true) {
     const Manifest& manifest = context_.get_manifest();
     SequenceNumber end_sequence = find_first_needed_sequence(manifest.sequence, manifest.state);
-    std::optional<CompletedPass> announced_pass = manifest.state.announced_first_pass;
+    std::optional<CompletedPass> announced_pass = context_.find_announced_pass(manifest.state);
     const Status choice = co_await choose_first_pass();
     co_await sleep_for(context_.options.retention_interval);
     if (is_store_full()) announced_pass = context_.compute_state().announced_first_pass;

@@ -85,6 +85,17 @@ TEST_F(BackupCommands, AStopEndsTheWindowAndKeepsTheRetention) {
   EXPECT_EQ(get_status().progress.windows.size(), 2);
 }
 
+TEST_F(BackupCommands, ARaisedRetentionWithdrawsTheAnnouncedDeletion) {
+  start_backup(1s);
+  const Version version = get_status().progress.windows.front().earliest_version;
+  while (get_status().progress.windows.front().earliest_version == version) run_for(1s);
+  run_for(3s);
+  start_backup(1h);
+  run_for(120s);
+  EXPECT_EQ(get_status().progress.windows.front().earliest_version, version);
+  EXPECT_EQ(check_restore(version), "ok");
+}
+
 TEST_F(BackupCommands, TheClusterStatusNamesAFailingBackup) {
   start_backup();
   EXPECT_TRUE(list_problems().empty());
