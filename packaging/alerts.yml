@@ -158,6 +158,22 @@ groups:
         annotations:
           summary: The backup has stopped. Run `cirruskv backup start`.
 
+      - alert: CirrusKVExpirySuspended
+        expr: max(cirruskv_distributor_expiry_suspended_tenants) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: No key of a restored tenant expires. `cirruskv status` names it and the remedy.
+
+      - alert: CirrusKVClockStep
+        # The cluster accepts a lasting step after a minute, which ends the disagreement.
+        expr: >-
+          max(max_over_time(cirruskv_controller_clock_disagreement_seconds[15m])) > 0
+          or min(min_over_time(cirruskv_controller_clock_disagreement_seconds[15m])) < 0
+        labels: { severity: warning }
+        annotations:
+          summary: The coordinators' wall clocks have stepped. Check the time servers.
+
       - alert: CirrusKVCredentialExpiresSoon
         expr: cirruskv_node_credential_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }

@@ -14,6 +14,8 @@ tests:
       - { series: 'cirruskv_coordinator_can_vote{instance="a"}', values: 1x30 }
       - { series: 'cirruskv_backup_lag_seconds{instance="a"}', values: 1x9 70 1x19 }
       - { series: 'cirruskv_backup_window_open{instance="a"}', values: 0x3 1x26 }
+      - { series: 'cirruskv_distributor_expiry_suspended_tenants{instance="a"}', values: 1x5 0x24 }
+      - { series: 'cirruskv_controller_clock_disagreement_seconds{instance="a"}', values: 0x30 }
       - { series: 'cirruskv_node_disk_available_bytes{instance="a"}', values: 50x30 }
       - { series: 'cirruskv_node_disk_capacity_bytes{instance="a"}', values: 100x30 }
       - { series: 'cirruskv_rate_limiter_limited_team_count{instance="a"}', values: 0x30 }
@@ -108,12 +110,15 @@ tests:
         values: 100x30
       - { series: 'cirruskv_backup_lag_seconds{instance="b"}', values: 0+60x30 }
       - { series: 'cirruskv_backup_window_open{instance="b"}', values: 0x30 }
+      - { series: 'cirruskv_distributor_expiry_suspended_tenants{instance="b"}', values: 1x30 }
+      - series: 'cirruskv_controller_clock_disagreement_seconds{instance="b"}'
+        values: 0x20 -5 0x9
       - { series: 'cirruskv_backup_failing{instance="b"}', values: 1x30 }
       - { series: 'cirruskv_backup_suspended{instance="b"}', values: 1x30 }
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 19 }]
+        exp_samples: [{ labels: "{}", value: 21 }]
 
   - name: a stopped backup raises an alert
     interval: 1m
