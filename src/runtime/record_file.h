@@ -15,12 +15,10 @@ Status write_record_file(FileSystem& file_system, const std::string& path, const
 // Reads any supported disk format. Fails like read_checked_file(); an intact file that does not
 // decode is unsupported_format, so that no caller replaces it as damaged.
 template <typename Record>
-Result<Record> read_record_file(FileSystem& file_system, const std::string& path,
-                                uint32_t* record_format = nullptr) {
+Result<Record> read_record_file(FileSystem& file_system, const std::string& path) {
   uint32_t format_version = 0;
   const Result<Bytes> payload = read_checked_file(file_system, path, &format_version);
   CIRRUS_RETURN_IF_ERROR(payload);
-  if (record_format != nullptr) *record_format = format_version;
   auto* decode = &deserialize<Record>;
   if constexpr (kFormat1FieldCount<Record> > 0) {
     if (format_version == 1) decode = &deserialize_format_1<Record>;

@@ -174,8 +174,11 @@ def test_directories_killed_under_load_survive_an_interrupted_upgrade(archive_na
         check_absence_of_repairs(cluster, loaded_content.NODE_COUNT)
 
 
-def test_values_of_format_2_with_the_deadline_marker_stay_whole(tmp_path):
+@pytest.mark.parametrize("is_manifest_damaged", [False, True])
+def test_values_of_format_2_with_the_deadline_marker_stay_whole(is_manifest_damaged, tmp_path):
     cluster = extract_archive("release-0.3.0-marker.tar.xz", tmp_path)
+    for path in tmp_path.glob("combined-0/logs/*/manifest") if is_manifest_damaged else ():
+        path.write_bytes(path.read_bytes()[:-1])
     with run_nodes(cluster) as addresses:
         move_coordinators(cluster, addresses)
         assert read_tenant(cluster, "default") == marker_content.EXPECTED_LINES

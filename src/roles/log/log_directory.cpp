@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "protocol/disk_format_2.h"
 #include "runtime/record_file.h"
 
 template <>
@@ -164,9 +165,14 @@ Status LogDirectory::write_manifest(const LogManifest& manifest) const {
   return write_record_file(*file_system_, get_manifest_path(), manifest);
 }
 
-Result<LogManifest> LogDirectory::read_manifest(uint32_t* disk_format) const {
-  Result<LogManifest> manifest =
-      read_record_file<LogManifest>(*file_system_, get_manifest_path(), disk_format);
+Result<bool> LogDirectory::has_plain_values() const {
+  const Result<std::vector<std::string>> names = file_system_->list_directory(path_);
+  CIRRUS_RETURN_IF_ERROR(names);
+  return std::ranges::count(*names, kPlainValuesFileName) > 0;
+}
+
+Result<LogManifest> LogDirectory::read_manifest() const {
+  Result<LogManifest> manifest = read_record_file<LogManifest>(*file_system_, get_manifest_path());
   if (manifest.is_ok() && manifest->id != id_) {
     return make_error(ErrorCode::data_corrupt, "{} does not describe this log",
                       get_manifest_path());

@@ -63,7 +63,9 @@ class LogDirectory {
   Status remove_segment(uint64_t number) const;
   Status rename_segment(uint64_t old_number, uint64_t new_number) const;
 
-  Result<LogManifest> read_manifest(uint32_t* disk_format = nullptr) const;
+  Result<LogManifest> read_manifest() const;
+  // Whether the log has kPlainValuesFileName.
+  Result<bool> has_plain_values() const;
   // Requires: the manifest is absent. Returns false if it has been lost.
   Result<bool> is_recruitment_unfinished() const;
   // Both return nothing if the log lacks the marker.

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/probe.h"
-#include "runtime/checked_file.h"
 
 namespace cirrus::log_role {
 namespace {
@@ -170,8 +169,7 @@ class LogScanner {
 }  // namespace
 
 Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) {
-  uint32_t disk_format = kDiskFormatVersion;
-  const Result<LogManifest> manifest = directory.read_manifest(&disk_format);
+  const Result<LogManifest> manifest = directory.read_manifest();
   if (manifest.has_error(ErrorCode::file_not_found)) {
     const Result<bool> is_unfinished = directory.is_recruitment_unfinished();
     CIRRUS_RETURN_IF_ERROR(is_unfinished);
@@ -193,8 +191,10 @@ Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) 
     scanner.infer_trim_point();
   }
   scanner.check_end(manifest.is_ok() ? *manifest : LogManifest(), *reached_version);
+  const Result<bool> has_plain_values = directory.has_plain_values();
+  CIRRUS_RETURN_IF_ERROR(has_plain_values);
   ScannedLog log = std::move(scanner).finish_scan(manifest);
-  log.has_plain_values = disk_format <= kLastPlainValueFormat;
+  log.has_plain_values = *has_plain_values;
   return log;
 }
 

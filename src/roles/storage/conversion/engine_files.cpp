@@ -21,16 +21,9 @@ std::string join_path(std::string_view directory, std::string_view name) {
 }  // namespace
 
 bool is_source_file(std::string_view name) {
-  static constexpr std::array<std::string_view, 10> kPrefixes = {kSourceManifestName,
-                                                                 kBatchFileName,
-                                                                 kStartMarkerName,
-                                                                 "IDENTITY",
-                                                                 "LOCK",
-                                                                 "LOG",
-                                                                 "MANIFEST-",
-                                                                 "OPTIONS-",
-                                                                 "original-",
-                                                                 storage::kPlainValuesFileName};
+  static constexpr std::array<std::string_view, 10> kPrefixes = {
+      kSourceManifestName, kBatchFileName, kStartMarkerName, "IDENTITY",          "LOCK", "LOG",
+      "MANIFEST-",         "OPTIONS-",     "original-",      kPlainValuesFileName};
   static constexpr std::array<std::string_view, 4> kSuffixes = {".sst", ".log", ".dbtmp",
                                                                 ".ingest"};
   return std::ranges::any_of(kPrefixes, [name](auto prefix) { return name.starts_with(prefix); }) ||

@@ -6,18 +6,23 @@ namespace cirrus::storage {
 
 Status mark_plain_values(FileSystem& file_system, const std::string& directory, bool is_plain) {
   const Result<std::vector<std::string>> names = file_system.list_directory(directory);
-  // An operator may have replaced a quarantine directory by an archive.
-  if (!names.is_ok() && directory.starts_with("quarantine-")) return {};
+  // The entry may be a file, such as an operator's archive of a directory.
+  if (!names.is_ok() && file_system.open_file(directory, OpenMode::existing).is_ok()) return {};
   CIRRUS_RETURN_IF_ERROR(names);
-  if (std::ranges::count(*names, "CURRENT") > 0) {
+  const auto is_data_file = [](const std::string& name) {
+    return name == "CURRENT" || name.starts_with("segment-");
+  };
+  if (std::ranges::any_of(*names, is_data_file)) {
     const std::string path = fmt::format("{}/{}", directory, kPlainValuesFileName);
     CIRRUS_RETURN_IF_ERROR(is_plain ? file_system.open_file(path, OpenMode::truncate).to_status()
                                     : file_system.remove_recursively(path));
     return file_system.sync_directory(directory);
   }
   for (const std::string& name : *names) {
-    const bool is_engine = name.starts_with("engine-") && name.find('.') == std::string::npos;
-    if (!is_engine && name != "storage" && !name.starts_with("quarantine-")) continue;
+    const bool is_role_data = name.starts_with("engine-") || directory.ends_with("logs");
+    if (!is_role_data && name != "storage" && name != "logs" && !name.starts_with("quarantine-")) {
+      continue;
+    }
     CIRRUS_RETURN_IF_ERROR(mark_plain_values(
         file_system, directory.empty() ? name : directory + "/" + name, is_plain));
   }

@@ -44,7 +44,7 @@ constexpr size_t kMaxTombstoneShareDivisor = 2;
 
 rocksdb::Status create_plain_values_file(rocksdb::Env& environment, const std::string& directory) {
   rocksdb::Status status = rocksdb::WriteStringToFile(
-      &environment, {}, fmt::format("{}/{}", directory, storage::kPlainValuesFileName), true);
+      &environment, {}, fmt::format("{}/{}", directory, kPlainValuesFileName), true);
   std::unique_ptr<rocksdb::Directory> handle;
   if (status.ok()) status = environment.NewDirectory(directory, &handle);
   return status.ok() ? handle->Fsync() : status;

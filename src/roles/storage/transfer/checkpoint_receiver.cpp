@@ -152,6 +152,7 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
       disk.run(DiskLane::storage_background,
                [&file_system = disk.get_file_system()] { return list_held_files(file_system); });
   request.held_files = co_await listing;
+  request.supports_plain_values = true;
   progress.record_held_files(request.held_files.size());
   auto stream = context.transport.open_stream(source.get_storage_endpoint(), request);
   std::deque<PendingWrite> writes;

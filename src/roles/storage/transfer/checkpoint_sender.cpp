@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/probe.h"
+#include "protocol/disk_format_2.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {
@@ -56,7 +57,7 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
   runtime.log(Severity::info, "storage_checkpoint_started", "team {} at or after version {}",
               state_.team, *retention);
   ++transfer_count_;
-  const Status status = co_await send_checkpoint(directory, request.held_files, writer);
+  const Status status = co_await send_checkpoint(directory, request, writer);
   --transfer_count_;
   writer.fail(status.is_ok() ? Error{ErrorCode::end_of_stream} : status.get_error());
 
@@ -83,7 +84,7 @@ Task<Status> CheckpointSender::remove_checkpoint(std::string directory) {
 }
 
 Task<Status> CheckpointSender::send_checkpoint(std::string directory,
-                                               std::vector<FileFingerprint> held_files,
+                                               const CopyCheckpointRequest& request,
                                                Writer& writer) {
   Disk& disk = state_.get_runtime().get_disk();
   const auto creation = disk.run(DiskLane::storage_background,
@@ -97,9 +98,14 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
     if (!names.has_error(ErrorCode::disk_full)) state_.termination.fail(names.get_error());
     co_return names.get_error();
   }
+  if (!request.supports_plain_values && std::ranges::count(*names, kPlainValuesFileName) > 0) {
+    co_return make_error(ErrorCode::unavailable,
+                         "release 0.4.0 would misread this copy, which comes from disk format 2; "
+                         "upgrade the receiving node");
+  }
   std::set<std::string> missing_names(names->begin(), names->end());
   uint64_t obsolete_bytes = 0;
-  for (const FileFingerprint& held : held_files) {
+  for (const FileFingerprint& held : request.held_files) {
     const auto comparison = disk.run(
         DiskLane::storage_background, [&file_system = disk.get_file_system(), directory, held] {
           const Result<FileFingerprint> own = read_fingerprint(file_system, directory, held.name);

@@ -25,7 +25,7 @@ class CheckpointSender {
 
   Task<> handle_copy_checkpoint(CopyCheckpointRequest request, Writer writer);
   Task<Status> remove_checkpoint(std::string directory);
-  Task<Status> send_checkpoint(std::string directory, std::vector<FileFingerprint> held_files,
+  Task<Status> send_checkpoint(std::string directory, const CopyCheckpointRequest& request,
                                Writer& writer);
   // Returns the size of the file.
   Task<Result<uint64_t>> send_file(std::string directory, std::string name, Writer& writer);

@@ -30,7 +30,9 @@ struct CopyCheckpointRequest {
   std::vector<FileFingerprint> held_files;  // What earlier attempts have delivered.
   // The checkpoint replaces a copy, which may be the only one with the rows that this node lacks.
   bool requires_complete_copy = false;
-  CIRRUS_FIELDS((1, team), (2, held_files), (3, requires_complete_copy));
+  bool supports_plain_values = false;  // Whether the receiver obeys kPlainValuesFileName.
+  CIRRUS_FIELDS((1, team), (2, held_files), (3, requires_complete_copy),
+                (4, supports_plain_values));
 };
 
 struct ReadableRangesReply {
