@@ -221,12 +221,12 @@ def test_cluster_file_option_overrides_the_environment(small_cluster, tmp_path):
 
 def test_newer_disk_format(small_cluster):
     small_cluster.stop()
-    # An empty payload under format version 4. The checksum is XXH3 with the version as its seed.
+    # An empty payload under format version 5. The checksum is XXH3 with the version as its seed.
     identity = small_cluster.directory / "combined-1" / "identity"
-    identity.write_bytes(struct.pack("<QI", 0xC43113F04EE401DE, 4))
+    identity.write_bytes(struct.pack("<QI", 0x388EC5BD0562E095, 5))
     files = read_files(identity.parent)
     output = get_error_output("local", "start", "--directory", small_cluster.directory)
-    assert "format version 4" in output
+    assert "format version 5" in output
     assert read_files(identity.parent) == files
 
 
