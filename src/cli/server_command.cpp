@@ -12,7 +12,6 @@
 #include "node/node.h"
 #include "object_stores/threaded_object_store.h"
 #include "protocol/cluster_file_updater.h"
-#include "protocol/zone_label.h"
 #include "roles/resolver/resolver.h"
 #include "roles/storage/engine_selection.h"
 #include "roles/storage/storage_options.h"
@@ -126,14 +125,13 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
   const auto has_role = [&](const char* role) {
     return std::ranges::count(options.roles, role) > 0;
   };
-  const std::string zone = normalize_zone_label(options.zone);
   NodeOptions node{.cluster_file = settings->cluster_file,
-                   .zone = zone.empty() ? normalize_zone_label(get_host_name()) : zone,
-                   .availability_zone = normalize_zone_label(options.availability_zone),
+                   .zone = options.zone.empty() ? get_host_name() : options.zone,
+                   .availability_zone = options.availability_zone,
                    .capabilities = {has_role("stateless"), has_role("log"), has_role("storage")},
                    .transport = settings->transport};
   CIRRUS_RETURN_IF_ERROR(set_addresses(options, node));
-  node.is_zone_guessed = zone.empty() && !is_loopback_address(node.listen_address);
+  node.is_zone_guessed = options.zone.empty() && !is_loopback_address(node.listen_address);
   if (node.is_zone_guessed && is_in_container()) {
     return make_error(ErrorCode::invalid_argument,
                       "a container needs --zone, the name of its physical machine or rack; with "

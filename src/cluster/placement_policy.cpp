@@ -44,14 +44,14 @@ std::vector<NodeInfo> list_nodes(const std::vector<TeamMember>& members) {
   return nodes;
 }
 
-std::set<std::string> list_zones(NodeSpan nodes) {
-  std::set<std::string> zones;
+ZoneSet list_zones(NodeSpan nodes) {
+  ZoneSet zones;
   for (const NodeInfo& node : nodes) zones.insert(node.zone);
   return zones;
 }
 
-std::set<std::string> list_availability_zones(NodeSpan nodes) {
-  std::set<std::string> names;
+ZoneSet list_availability_zones(NodeSpan nodes) {
+  ZoneSet names;
   for (const NodeInfo& node : nodes) {
     if (!node.availability_zone.empty()) names.insert(node.availability_zone);
   }
@@ -110,7 +110,7 @@ DonorSearch::DonorSearch(const TeamNodes& teams, NodeSpan spares, size_t replica
     : teams_(teams) {
   std::vector<NodeInfo> nodes(spares.begin(), spares.end());
   for (const auto& [id, members] : teams) nodes.insert(nodes.end(), members.begin(), members.end());
-  std::map<std::string_view, size_t> node_counts;
+  ZoneMap<size_t> node_counts;
   for (const NodeInfo& node : nodes) ++node_counts[node.availability_zone];
   const size_t limit = teams.size() * compute_availability_zone_limit(replica_count, nodes);
   size_t capacity = 0;
@@ -140,7 +140,7 @@ size_t compute_availability_zone_limit(size_t replica_count, NodeSpan storage_no
 size_t choose_coordinator_count(size_t replica_count, NodeSpan candidates) {
   const size_t min_count = 2 * replica_count - 1;
   if (replica_count < 2) return min_count;
-  std::map<std::string_view, std::set<std::string_view>> zones;
+  ZoneMap<ZoneViewSet> zones;
   for (const NodeInfo& node : candidates) {
     if (!node.availability_zone.empty()) zones[node.availability_zone].insert(node.zone);
   }
@@ -160,7 +160,7 @@ size_t choose_coordinator_count(size_t replica_count, NodeSpan candidates) {
 size_t choose_spare_count(const ClusterConfiguration& configuration, const Metadata& metadata,
                           NodeSpan storage_nodes) {
   if (configuration.spare_storage_count != 0) return configuration.spare_storage_count;
-  std::map<std::string_view, size_t> zone_sizes;
+  ZoneMap<size_t> zone_sizes;
   size_t max_zone_size = 0;
   for (const NodeInfo& node : storage_nodes) {
     max_zone_size = std::max(max_zone_size, ++zone_sizes[node.zone]);

@@ -19,6 +19,7 @@
 
 #include "protocol/cluster_state.h"
 #include "protocol/metadata.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus {
 
@@ -27,8 +28,8 @@ using NodeSpan = std::span<const NodeInfo>;
 std::vector<NodeInfo> list_nodes(const std::vector<RoleInstance>& instances);
 std::vector<NodeInfo> list_nodes(const std::vector<TeamMember>& members);
 
-std::set<std::string> list_zones(NodeSpan nodes);
-std::set<std::string> list_availability_zones(NodeSpan nodes);  // Without the empty one.
+ZoneSet list_zones(NodeSpan nodes);
+ZoneSet list_availability_zones(NodeSpan nodes);  // Without the empty one.
 
 // Rule 1: whether one of `members` is in the zone of `node`.
 bool is_zone_used(NodeSpan members, const NodeInfo& node);

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "protocol/zone_label.h"
 #include "roles/coordinator/coordinator.h"
 #include "runtime/combinators.h"
 #include "runtime/ticks.h"
@@ -45,7 +46,7 @@ Duration compute_short_lease(const ClusterView& view) {
 Duration compute_lease_limit(const RoleContext& context) {
   const std::shared_ptr<const ClusterView>& view = context.views.get();
   const bool is_limited = view != nullptr && view->colocated_node.has_value() &&
-                          view->colocated_node->zone == context.node.zone &&
+                          is_same_zone_label(view->colocated_node->zone, context.node.zone) &&
                           context.transport.get_reserved_bytes() == 0;
   return is_limited ? compute_short_lease(*view) : kNoTimeout;
 }

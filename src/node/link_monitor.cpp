@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cluster/call_set.h"
+#include "protocol/zone_label.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::node {
@@ -68,12 +69,14 @@ Task<> LinkMonitor::probe_controller() {
     if (answer.has_value() && answer->reply.is_controller) {
       reachable_controller_ = peers.front();
       const std::string& name = context_.node.availability_zone;
-      is_beside_controller_ = !name.empty() && answer->reply.availability_zone == name;
+      is_beside_controller_ =
+          !name.empty() && is_same_zone_label(answer->reply.availability_zone, name);
     }
     if (is_beside_controller_) {
       controller_memory_expiry_ = context_.runtime.get_time() + kControllerMemoryDuration;
     }
-    should_probe_coordinators_ = !answer.has_value() || answer->reply.zone == context_.node.zone ||
+    should_probe_coordinators_ = !answer.has_value() ||
+                                 is_same_zone_label(answer->reply.zone, context_.node.zone) ||
                                  answer->round_trip >= LinkSpeed::kMinSlowRoundTrip;
     if (!should_probe_coordinators_) record_measurement(*answer);
   }
@@ -131,7 +134,8 @@ Task<bool> LinkMonitor::detect_blocked_port() {
   std::vector<Address> peers;
   if (const std::optional<Membership>& membership = elector_.get_counter().get_membership()) {
     for (const NodeInfo& coordinator : membership->coordinators) {
-      if (coordinator.zone != context_.node.zone) peers.push_back(coordinator.address);
+      if (!is_same_zone_label(coordinator.zone, context_.node.zone))
+        peers.push_back(coordinator.address);
     }
   }
   const auto nearest = co_await measure_round_trip(peers, kNoTimeout);
@@ -185,7 +189,8 @@ std::vector<Address> LinkMonitor::list_remote_coordinators() const {
   std::vector<Address> peers;
   if (context_.views.get() == nullptr) return peers;
   for (const NodeInfo& coordinator : context_.views.get()->state.coordinators) {
-    if (coordinator.zone != context_.node.zone) peers.push_back(coordinator.address);
+    if (!is_same_zone_label(coordinator.zone, context_.node.zone))
+      peers.push_back(coordinator.address);
   }
   return peers;
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator_messages.h"
 #include "protocol/link_messages.h"
+#include "protocol/zone_label.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::node {
@@ -65,7 +66,9 @@ Task<> SpeedMonitor::probe_network() {
     const Duration wakeup_delay = co_await measure_wakeup_delay(runtime);
     if (context_.views.get() == nullptr) continue;
     std::vector<NodeInfo> peers = context_.views.get()->state.coordinators;
-    std::erase_if(peers, [this](const NodeInfo& peer) { return peer.zone == context_.node.zone; });
+    std::erase_if(peers, [this](const NodeInfo& peer) {
+      return is_same_zone_label(peer.zone, context_.node.zone);
+    });
     if (peers.empty()) continue;
     const rpc::Endpoint peer{peers[probe_count % peers.size()].address, kLinkService};
     const Instant start_time = runtime.get_time();

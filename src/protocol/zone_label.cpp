@@ -22,15 +22,14 @@ std::string_view trim_label(std::string_view label) {
 
 }  // namespace
 
-std::string normalize_zone_label(std::string_view label) {
-  std::string normalized(trim_label(label));
-  std::ranges::transform(normalized, normalized.begin(), convert_to_lower_case);
-  return normalized;
-}
-
 bool is_same_zone_label(std::string_view first, std::string_view second) {
   return std::ranges::equal(trim_label(first), trim_label(second), {}, convert_to_lower_case,
                             convert_to_lower_case);
+}
+
+bool ZoneLabelOrder::operator()(std::string_view first, std::string_view second) const {
+  return std::ranges::lexicographical_compare(trim_label(first), trim_label(second), {},
+                                              convert_to_lower_case, convert_to_lower_case);
 }
 
 }  // namespace cirrus

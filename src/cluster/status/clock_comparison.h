@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/node_messages.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus {
 
@@ -16,7 +17,7 @@ class ClockComparison {
  public:
   // `reports` are those of the live nodes.
   explicit ClockComparison(const std::vector<const NodeReport*>& reports) {
-    std::map<std::string_view, std::vector<int64_t>> times_by_zone;
+    ZoneMap<std::vector<int64_t>> times_by_zone;
     for (const NodeReport* report : reports) {
       if (!report->wall_time_seconds.has_value()) continue;
       times_by_zone[report->node.zone].push_back(*report->wall_time_seconds);

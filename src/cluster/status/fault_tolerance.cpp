@@ -4,13 +4,15 @@
 #include <functional>
 #include <map>
 
+#include "protocol/zone_label.h"
+
 namespace cirrus {
 
 void limit_tolerance(NodeSpan nodes, size_t required_zone_count,
                      std::optional<FaultTolerance>& tolerance) {
-  std::map<std::string_view, std::string_view> labels;  // By zone.
+  ZoneMap<std::string_view> labels;  // By zone.
   for (const NodeInfo& node : nodes) labels.try_emplace(node.zone, node.availability_zone);
-  std::map<std::string_view, size_t> zone_counts;
+  ZoneMap<size_t> zone_counts;
   for (const auto& [zone, label] : labels) ++zone_counts[label];
   size_t lost_count = std::exchange(zone_counts[""], 0);
   std::multiset<size_t, std::greater<>> sizes;

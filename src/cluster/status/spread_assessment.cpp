@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/placement_policy.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus {
 namespace {
@@ -66,7 +67,7 @@ class SpreadAssessment {
  private:
   void report_outage(const std::string& name) {
     const auto is_absent = [&](const ObservedNode& node) {
-      return !node.is_alive && node.report.node.availability_zone == name &&
+      return !node.is_alive && is_same_zone_label(node.report.node.availability_zone, name) &&
              (node.report.boot_id == 0 || node.report.capabilities.storage);
     };
     if (std::ranges::none_of(status_.nodes, is_absent)) return;
@@ -79,7 +80,7 @@ class SpreadAssessment {
   // Returns whether any live node has an availability zone.
   bool check_labels() {
     std::vector<std::string> unlabelled_addresses;
-    std::map<std::string_view, std::set<std::string>> labels_by_zone;
+    ZoneMap<ZoneSet> labels_by_zone;
     for (const ObservedNode& observed : status_.nodes) {
       const NodeInfo& node = observed.report.node;
       if (!observed.is_alive) continue;
@@ -164,7 +165,7 @@ void assess_spread(ClusterStatus& status) { SpreadAssessment(status).assess_clus
 TeamShortage compute_team_shortage(const ClusterStatus& status) {
   const ClusterConfiguration& configuration = status.view->state.configuration;
   std::vector<NodeInfo> storage_nodes;
-  std::map<std::string_view, size_t> zone_sizes;
+  ZoneMap<size_t> zone_sizes;
   size_t nodes_per_machine = 1;
   for (const ObservedNode& node : status.nodes) {
     const NodeReport& report = node.report;

@@ -10,6 +10,7 @@
 #include "cluster/link_service.h"
 #include "cluster/placement_policy.h"
 #include "protocol/backup_protection.h"
+#include "protocol/zone_label.h"
 #include "roles/controller/clock_reconciler.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/failure_detection/coordinator_monitor.h"
@@ -158,7 +159,7 @@ class Controller final : public ControllerRole {
   // registered does not count during one.
   bool is_unreachable_from_other_zones() const {
     const auto is_reached_by = [this](const auto& entry) {
-      return entry.second.report.node.zone != context_.node.zone &&
+      return !is_same_zone_label(entry.second.report.node.zone, context_.node.zone) &&
              (registry_.is_alive(entry.second) || recovery_->has_wait_state());
     };
     return is_port_blocked_() && std::ranges::none_of(registry_.get_records(), is_reached_by);
@@ -190,7 +191,7 @@ class Controller final : public ControllerRole {
   // Omits the nodes without a heartbeat in the second half of the ping timeout, which may have
   // failed, and those whose own link explains it.
   size_t count_reporting_zones(const std::vector<NodeId>& nodes) const {
-    std::set<std::string_view> zones;
+    ZoneViewSet zones;
     for (const NodeId node : nodes) {
       const NodeRecord* record = registry_.find_node(node);
       if (record != nullptr && registry_.is_alive(*record) &&

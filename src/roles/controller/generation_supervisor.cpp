@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "cluster/disaster_recovery/recovery_planner.h"
 #include "protocol/sequencer_messages.h"
+#include "protocol/zone_label.h"
 #include "roles/controller/failure_detection/link_check.h"
 #include "roles/controller/placement/coordinator_plan.h"
 #include "roles/controller/placement/drain_reconciler.h"
@@ -25,7 +26,7 @@ std::optional<NodeInfo> find_colocated_node(const ClusterView& view, const NodeI
   for (const auto& [node, peers] : list_needed_links(
            {view.get_generation().log_groups, view.transaction_roles}, view.read_version_proxies)) {
     if (node.id == controller.id) return node;
-    if (node.zone == controller.zone) colocated_node = node;
+    if (is_same_zone_label(node.zone, controller.zone)) colocated_node = node;
   }
   return colocated_node;
 }
@@ -38,7 +39,7 @@ bool is_silence_confirmed(const LinkCheck& check, const NodeInfo& controller) {
       !check.silent_availability_zones.contains(controller.availability_zone);
   return std::ranges::any_of(check.broken_links, [&](const auto& link) {
     const bool shares_link =
-        link.first.zone == controller.zone ||
+        is_same_zone_label(link.first.zone, controller.zone) ||
         (may_be_isolated && count_colocated_members({&link.first, 1}, controller) > 0);
     return !shares_link && check.silent_nodes.contains(link.second.id);
   });
@@ -46,7 +47,7 @@ bool is_silence_confirmed(const LinkCheck& check, const NodeInfo& controller) {
 
 size_t count_log_zones(const NodeRegistry& registry, const ClusterConfiguration& configuration,
                        const std::set<NodeId>& excluded_nodes) {
-  std::set<std::string_view> zones;
+  ZoneViewSet zones;
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record) || excluded_nodes.contains(id)) continue;
     if (record.report.capabilities.log && !configuration.is_retired(id))

@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "cluster/storage_opening.h"
+#include "protocol/zone_label.h"
 #include "runtime/disk_space.h"
 
 namespace cirrus::controller {
@@ -328,15 +329,15 @@ void NodeRegistry::record_late_availability_zone(const std::string& name) {
 bool NodeRegistry::is_in_late_availability_zone(NodeId node) const {
   const NodeRecord* record = find_node(node);
   return clock_ < lateness_expiry_ && record != nullptr &&
-         record->report.node.availability_zone == late_availability_zone_;
+         is_same_zone_label(record->report.node.availability_zone, late_availability_zone_);
 }
 
 // A member may have restarted with other labels.
 bool NodeRegistry::has_coordinator_majority(const std::string& availability_zone) const {
   const size_t member_count = std::ranges::count_if(coordinators_, [&](const NodeInfo& member) {
     const NodeRecord* record = find_node(member.id);
-    return (record == nullptr ? member : record->report.node).availability_zone ==
-           availability_zone;
+    const NodeInfo& node = record == nullptr ? member : record->report.node;
+    return is_same_zone_label(node.availability_zone, availability_zone);
   });
   return 2 * member_count > coordinators_.size();
 }

@@ -6,13 +6,14 @@
 #include <vector>
 
 #include "base/probe.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::distributor {
 namespace {
 
 struct DegradedTeam {
   TeamId id = kNoTeam;
-  std::set<std::string_view> surviving_zones;
+  ZoneViewSet surviving_zones;
   double evacuation_cost = 0;
 };
 
@@ -24,7 +25,7 @@ void estimate_costs(std::vector<DegradedTeam>& teams, const ShardLayout& layout)
   for (const PlacedShard& shard : layout.shards) {
     if (!shard.is_moving()) idle_weights[shard.placement.owner] += shard.load.weight;
   }
-  std::multiset<std::string_view> zones;
+  std::multiset<std::string_view, ZoneLabelOrder> zones;
   for (const DegradedTeam& team : teams) {
     zones.insert(team.surviving_zones.begin(), team.surviving_zones.end());
   }
@@ -67,9 +68,9 @@ std::set<TeamId> select_current_evacuations(const std::set<TeamId>& incomplete_t
                                             const ShardLayout& layout) {
   const size_t replica_count = health_table.get_configuration().replica_count;
   std::vector<DegradedTeam> degraded_teams;
-  std::map<std::string_view, std::set<TeamId>> teams_by_suspect_zone;
+  ZoneMap<std::set<TeamId>> teams_by_suspect_zone;
   for (const TeamId id : incomplete_teams) {
-    std::set<std::string_view> zones;
+    ZoneViewSet zones;
     for (const TeamMember& member : metadata.find_team(id)->members) {
       const MemberState state = health_table.get_member_state(id, member);
       if (state == MemberState::lost || health_table.get_configuration().is_drained(member.node.id))

@@ -109,7 +109,10 @@ bool NodeHealthTable::is_awaited(TeamId team, const TeamMember& member) const {
     return false;
   }
   const Maintenance& maintenance = configuration_.maintenance;
-  return std::ranges::count(awaited_availability_zones_, node.availability_zone) > 0 ||
+  return std::ranges::any_of(awaited_availability_zones_,
+                             [&](const std::string& name) {
+                               return is_same_zone_label(name, node.availability_zone);
+                             }) ||
          (is_same_zone_label(node.availability_zone, maintenance.availability_zone) &&
           committed_version_ < maintenance.end_version);
 }
@@ -150,7 +153,7 @@ bool NodeHealthTable::are_all_survivors_alive(const Team& team) const {
 CopyCounts NodeHealthTable::count_copies(const Team& team) const {
   const size_t replica_count = configuration_.replica_count;
   const auto count_zones = [&](const auto& is_counted_while_absent) {
-    std::set<std::string_view> zones;
+    ZoneViewSet zones;
     for (const TeamMember& member : team.members) {
       const bool may_return_with_copy = member.is_ready && !member.is_released() &&
                                         !is_superseded(member.node) &&

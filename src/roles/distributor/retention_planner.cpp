@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Trimming invalidates the copies of released members, so a majority must remain, even if the
 // logs then fill their disks.
 bool has_majority_of_copies(const Team& team, const NodeHealthTable& health_table) {
-  std::set<std::string_view> zones;
+  ZoneViewSet zones;
   for (const TeamMember& member : team.members) {
     if (member.is_ready && health_table.is_healthy(member.node.id) &&
         health_table.has_copy(team.id, member)) {

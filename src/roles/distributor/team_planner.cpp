@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "cluster/placement_policy.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -34,12 +35,12 @@ std::vector<NodeInfo> list_staying_members(const Team& team, const NodeHealthTab
   return nodes;
 }
 
-std::set<std::string> get_staying_zones(const Team& team, const NodeHealthTable& health_table) {
+ZoneSet get_staying_zones(const Team& team, const NodeHealthTable& health_table) {
   return list_zones(list_staying_members(team, health_table));
 }
 
 void remove_zone(const std::string& zone, std::vector<NodeInfo>& nodes) {
-  std::erase_if(nodes, [&](const NodeInfo& node) { return node.zone == zone; });
+  std::erase_if(nodes, [&](const NodeInfo& node) { return is_same_zone_label(node.zone, zone); });
 }
 
 // Whether the team has no replacement under way, and needs none.
@@ -219,7 +220,7 @@ class TeamPlanner {
     std::vector<NodeInfo> nodes = list_staying_members(team, health_table_);
     for (const TeamMember& member : team.members) {
       const auto is_successor = [&](const TeamMember& other) {
-        return other.node.zone == member.node.zone && !is_full(team, other) &&
+        return is_same_zone_label(other.node.zone, member.node.zone) && !is_full(team, other) &&
                health_table_.get_member_state(team.id, other) == copying;
       };
       if (is_full(team, member) && std::ranges::none_of(team.members, is_successor)) {
@@ -287,9 +288,9 @@ class TeamPlanner {
   }
 
   // Lists the zones of each team that has a member in one of `zones`.
-  std::multiset<std::string> list_partner_zones(const std::set<std::string>& zones) const {
-    std::multiset<std::string> partner_zones;
-    for (const std::set<std::string>& team_zones : zones_by_team_) {
+  std::multiset<std::string, ZoneLabelOrder> list_partner_zones(const ZoneSet& zones) const {
+    std::multiset<std::string, ZoneLabelOrder> partner_zones;
+    for (const ZoneSet& team_zones : zones_by_team_) {
       if (std::ranges::any_of(zones, [&](const auto& zone) { return team_zones.contains(zone); })) {
         partner_zones.insert(team_zones.begin(), team_zones.end());
       }
@@ -303,9 +304,9 @@ class TeamPlanner {
   // spare that has stalled comes last, unless a new team would then leave other nodes unused.
   const NodeReport* take_spare(NodeSpan members, int64_t byte_count, bool is_team_new = false,
                                const std::function<bool(const NodeReport&)>& is_suitable = {}) {
-    const std::set<std::string> used_zones = list_zones(members);
-    std::map<std::string_view, size_t> zone_sizes;
-    std::map<std::string_view, size_t> availability_zone_sizes;
+    const ZoneSet used_zones = list_zones(members);
+    ZoneMap<size_t> zone_sizes;
+    ZoneMap<size_t> availability_zone_sizes;
     for (const NodeReport* spare : spares_) {
       ++zone_sizes[spare->node.zone];
       ++availability_zone_sizes[spare->node.availability_zone];
@@ -314,7 +315,7 @@ class TeamPlanner {
     const bool has_large_zone = std::ranges::any_of(zone_sizes, [&](const auto& entry) {
       return entry.second >= (spares_.size() + used_zones.size()) / replica_count_;
     });
-    const std::multiset<std::string> partner_zones = list_partner_zones(used_zones);
+    const std::multiset<std::string, ZoneLabelOrder> partner_zones = list_partner_zones(used_zones);
     const auto get_rank = [&](const NodeReport* spare) {
       const std::string& zone = spare->node.zone;
       const Duration time_since_stall = health_table_.get_time_since_stall(spare->node.id);
@@ -394,8 +395,8 @@ class TeamPlanner {
   NextIds next_ids_;
   size_t replica_count_;
   std::vector<const NodeReport*> spares_;
-  std::vector<std::set<std::string>> zones_by_team_;
-  std::multiset<std::string> incomplete_team_zones_;
+  std::vector<ZoneSet> zones_by_team_;
+  std::multiset<std::string, ZoneLabelOrder> incomplete_team_zones_;
   Changes changes_;
 };
 
@@ -426,7 +427,7 @@ std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata,
   }
   if (teams.empty() || teams.size() < metadata.get_teams().size()) return teams;
   // A team in the same zones could neither repair that one nor gain a copy from it.
-  const std::set<std::string> kept_zones =
+  const ZoneSet kept_zones =
       get_staying_zones(*metadata.find_team(std::get<TeamId>(best_team)), health_table);
   std::erase_if(teams, [&](TeamId id) {
     return get_staying_zones(*metadata.find_team(id), health_table) == kept_zones;
@@ -487,7 +488,7 @@ std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata) {
 
 Changes plan_member_transfer(Team source, Team destination, const NodeHealthTable& health_table) {
   if (source.members.size() < 2) return {};
-  const std::set<std::string> zones = get_staying_zones(destination, health_table);
+  const ZoneSet zones = get_staying_zones(destination, health_table);
   const int64_t byte_count = estimate_copy_bytes(destination, health_table);
   const auto member = std::ranges::find_if(source.members, [&](const TeamMember& candidate) {
     return health_table.get_member_state(source.id, candidate) == serving &&

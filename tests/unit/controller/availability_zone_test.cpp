@@ -330,6 +330,21 @@ TEST_F(AvailabilityZones, ExistingClusterSpreadsOnceItHasLabels) {
   check_acknowledged_commits();
 }
 
+TEST_F(AvailabilityZones, SpellingsOfOneLabelNameOneFailureDomain) {
+  start_spread_cluster(make_options(9));
+  constexpr auto kSpellings = std::to_array({"dc", "DC", "dc\r"});
+  for (size_t index = 0; index < 9; ++index) {
+    cluster->set_availability_zone(index, kSpellings.at(index % kSpellings.size()));
+    cluster->get_machines()[index].nodes.front()->restart();
+    run_transactions(2s);
+  }
+  ASSERT_TRUE(run_transactions_until([&] { return fetch_status().is_fully_replicated; }, 60s));
+  EXPECT_EQ(fetch_status().fault_tolerance, (FaultTolerance{2, 0, 0}));
+  // A node of an earlier release would take a normalized label for another one.
+  const NodeId node = get_node_id(*cluster->get_machines()[1].nodes.front());
+  EXPECT_EQ(cluster->inspect().reports.at(node).node.availability_zone, "DC");
+}
+
 TEST_F(AvailabilityZones, NextTeamWaitsForAMachineInEachAvailabilityZone) {
   start_spread_cluster(make_options(9));
   EXPECT_EQ(compute_team_shortage(fetch_status()).machine_count, 3);

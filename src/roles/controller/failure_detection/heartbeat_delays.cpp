@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/zone_label.h"
 #include "roles/controller/placement/spread_guard.h"
 
 namespace cirrus::controller {
@@ -11,12 +12,12 @@ constexpr size_t kMinLateZoneCount = 2;
 // A node that is silent for longer has failed, and says nothing about its link.
 constexpr Duration kObservationPeriod = 3s;
 
-std::set<std::string> list_late_availability_zones(const NodeRegistry& registry) {
+ZoneSet list_late_availability_zones(const NodeRegistry& registry) {
   struct Zones {
-    std::set<std::string_view> all;
-    std::set<std::string_view> punctual;
+    ZoneViewSet all;
+    ZoneViewSet punctual;
   };
-  std::map<std::string_view, Zones> availability_zones;
+  ZoneMap<Zones> availability_zones;
   const Duration now = registry.get_clock();
   for (const auto& [id, record] : registry.get_records()) {
     const NodeInfo& node = record.report.node;
@@ -31,7 +32,7 @@ std::set<std::string> list_late_availability_zones(const NodeRegistry& registry)
         record.last_late_time.has_value() && now - *record.last_late_time < kObservationPeriod;
     if (!was_late && silence < kLateReportInterval) zones.punctual.insert(node.zone);
   }
-  std::set<std::string> names;
+  ZoneSet names;
   for (const auto& [name, zones] : availability_zones) {
     const size_t late_count = zones.all.size() - zones.punctual.size();
     if (late_count >= kMinLateZoneCount && late_count > zones.punctual.size()) names.emplace(name);
@@ -42,14 +43,14 @@ std::set<std::string> list_late_availability_zones(const NodeRegistry& registry)
 bool can_serve_without(const ControllerContext& context, const std::string& availability_zone) {
   const NodeRegistry& registry = context.registry;
   const ClusterConfiguration& configuration = context.store.get_state().configuration;
-  std::set<std::string_view> log_zones;
+  ZoneViewSet log_zones;
   for (const auto& [id, record] : registry.get_records()) {
-    if (record.report.node.availability_zone != availability_zone && registry.is_alive(record) &&
-        is_usable_for_log(registry, configuration, record)) {
+    if (!is_same_zone_label(record.report.node.availability_zone, availability_zone) &&
+        registry.is_alive(record) && is_usable_for_log(registry, configuration, record)) {
       log_zones.insert(record.report.node.zone);
     }
   }
-  return availability_zone != context.node.availability_zone &&
+  return !is_same_zone_label(availability_zone, context.node.availability_zone) &&
          log_zones.size() >= configuration.replica_count &&
          !registry.has_coordinator_majority(availability_zone);
 }
@@ -57,14 +58,14 @@ bool can_serve_without(const ControllerContext& context, const std::string& avai
 }  // namespace
 
 void suspect_late_availability_zone(const ControllerContext& context) {
-  const std::set<std::string> names = list_late_availability_zones(context.registry);
+  const ZoneSet names = list_late_availability_zones(context.registry);
   if (names.size() == 1 && can_serve_without(context, *names.begin())) {
     context.registry.record_late_availability_zone(*names.begin());
   }
 }
 
 bool is_own_availability_zone_suspect(const ControllerContext& context) {
-  const std::set<std::string> names = list_late_availability_zones(context.registry);
+  const ZoneSet names = list_late_availability_zones(context.registry);
   return names.size() > 1 && !names.contains(context.node.availability_zone);
 }
 

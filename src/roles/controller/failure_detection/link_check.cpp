@@ -3,6 +3,7 @@
 #include "cluster/call_set.h"
 #include "cluster/link_service.h"
 #include "cluster/status/health_reporter.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::controller {
 namespace {
@@ -15,7 +16,7 @@ constexpr size_t kWitnessZoneCount = 3;
 std::vector<rpc::Call<PingPeersReply>> start_witness_pings(rpc::Transport& transport,
                                                            const std::vector<NodeInfo>& nodes,
                                                            Duration timeout) {
-  std::set<std::string_view> zones;
+  ZoneViewSet zones;
   std::vector<rpc::Call<PingPeersReply>> calls;
   for (const NodeInfo& node : nodes) {
     if (zones.size() == kWitnessZoneCount || !zones.insert(node.zone).second) continue;
@@ -53,7 +54,7 @@ NeededLinks list_needed_links(const GenerationRoles& roles,
 }
 
 std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both) {
-  std::map<std::string_view, std::set<std::string_view>> unreachable_zones;
+  ZoneMap<ZoneViewSet> unreachable_zones;
   for (const auto& [node, peer] : links) {
     unreachable_zones[node.zone].insert(peer.zone);
     unreachable_zones[peer.zone].insert(node.zone);

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "protocol/zone_label.h"
 #include "roles/controller/placement/placement.h"
 #include "rpc/transport.h"
 
@@ -25,8 +26,8 @@ std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both);
 
 struct LinkCheck {
   BrokenLinks broken_links;
-  std::set<NodeId> silent_nodes;                    // They have not answered the caller.
-  std::set<std::string> silent_availability_zones;  // Those that have a silent node.
+  std::set<NodeId> silent_nodes;      // They have not answered the caller.
+  ZoneSet silent_availability_zones;  // Those that have a silent node.
   // Nodes of several zones are silent, so the fault is probably in the caller's own link.
   bool is_caller_suspect = false;
   // Another node has reached a silent one, so the caller is one end of a broken link.

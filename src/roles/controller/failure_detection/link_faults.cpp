@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::controller {
 namespace {
@@ -38,7 +39,7 @@ LinkFaults LinkFaultHistory::get_faults(const NodeInfo& node, Duration now) cons
 }
 
 bool LinkFaultHistory::is_in_suspect_availability_zone(const NodeInfo& node, Duration now) const {
-  return !suspect_.empty() && node.availability_zone == suspect_ &&
+  return !suspect_.empty() && is_same_zone_label(node.availability_zone, suspect_) &&
          now - suspicion_time_ < kLinkFaultDuration;
 }
 
@@ -51,14 +52,14 @@ LinkFaults LinkFaultHistory::get_zone_faults(const std::string& zone, Duration n
 
 bool LinkFaultHistory::has_most_faulty_zones(const std::string& availability_zone,
                                              Duration now) const {
-  std::map<std::string_view, size_t> zone_counts;
+  ZoneMap<size_t> zone_counts;
   for (const auto& [zone, entry] : zones_) {
     if (get_zone_faults(zone, now).count > 0) ++zone_counts[entry.availability_zone];
   }
   const size_t own_count = zone_counts[availability_zone];
   return own_count >= kMinFaultyZoneCount &&
          std::ranges::all_of(zone_counts, [&](const auto& entry) {
-           return entry.first == availability_zone || entry.second < own_count;
+           return is_same_zone_label(entry.first, availability_zone) || entry.second < own_count;
          });
 }
 

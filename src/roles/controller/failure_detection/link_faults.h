@@ -5,6 +5,7 @@
 #include <string>
 
 #include "protocol/identifiers.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::controller {
 
@@ -40,7 +41,7 @@ class LinkFaultHistory {
   LinkFaults get_zone_faults(const std::string& zone, Duration now) const;
   bool has_most_faulty_zones(const std::string& availability_zone, Duration now) const;
 
-  std::map<std::string, ZoneFaults> zones_;
+  std::map<std::string, ZoneFaults, ZoneLabelOrder> zones_;
   std::string suspect_;
   Duration suspicion_time_{};
 };

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/storage_opening.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::controller {
 namespace {
@@ -14,7 +15,7 @@ constexpr size_t kMinFailedZoneCount = 3;
 std::vector<std::string> find_failed_availability_zones(const NodeRegistry& registry,
                                                         const Metadata& metadata,
                                                         const ClusterConfiguration& configuration) {
-  std::map<std::string_view, std::set<std::string_view>> member_zones;
+  ZoneMap<ZoneViewSet> member_zones;
   for (const auto& [id, team] : metadata.get_teams()) {
     for (const TeamMember& member : team.members) {
       const NodeInfo& node = member.node;
@@ -23,8 +24,8 @@ std::vector<std::string> find_failed_availability_zones(const NodeRegistry& regi
     }
   }
   if (member_zones.empty()) return {};
-  std::set<std::string_view> live_zones;
-  std::set<std::string_view> live_availability_zones;
+  ZoneViewSet live_zones;
+  ZoneViewSet live_availability_zones;
   for (const auto& [id, record] : registry.get_records()) {
     if (!registry.is_alive(record) && !registry.is_relayed(record)) continue;
     if (is_opening_storage(record.report)) continue;

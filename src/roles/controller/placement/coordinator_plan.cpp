@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "cluster/placement_policy.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::controller {
 namespace {
@@ -119,7 +120,7 @@ void keep_unsound_members(const ClusterState& state, const NodeRegistry& registr
   for (const NodeInfo& member : unsound_members) {
     const bool is_superseded = std::ranges::any_of(members, [&](const NodeInfo& other) {
       return other.address == member.address ||
-             (other.zone == member.zone &&
+             (is_same_zone_label(other.zone, member.zone) &&
               std::ranges::count(state.coordinators, other.id, &NodeInfo::id) == 0);
     });
     const bool makes_count_odd = members.size() % 2 == 0 && !configuration.is_drained(member.id) &&

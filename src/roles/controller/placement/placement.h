@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/placement_policy.h"
+#include "protocol/zone_label.h"
 #include "roles/controller/node_registry.h"
 
 namespace cirrus::controller {
@@ -119,9 +120,9 @@ class Placement {
   const NodeRegistry& registry_;
   const ClusterConfiguration& configuration_;
   std::map<NodeId, Candidate> candidates_;
-  std::map<std::string_view, uint32_t> zone_loads_;
+  ZoneMap<uint32_t> zone_loads_;
   // The proxies that run now. They will probably stay, even if they have not been placed yet.
-  std::map<std::string_view, uint32_t> zone_proxy_counts_;
+  ZoneMap<uint32_t> zone_proxy_counts_;
   PlacementCost cost_;
   size_t role_count_ = 0;
 };

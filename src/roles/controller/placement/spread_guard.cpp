@@ -6,6 +6,7 @@
 #include "cluster/call_set.h"
 #include "cluster/placement_policy.h"
 #include "protocol/link_messages.h"
+#include "protocol/zone_label.h"
 #include "rpc/service_ids.h"
 
 namespace cirrus::controller {
@@ -104,16 +105,16 @@ bool is_usable_for_log(const NodeRegistry& registry, const ClusterConfiguration&
 
 bool must_spread_beyond(const NodeRegistry& registry, const std::string& availability_zone,
                         std::span<const NodeInfo> log_nodes) {
-  std::set<std::string_view> zones;
+  ZoneViewSet zones;
   for (const NodeInfo& node : log_nodes) {
-    if (node.availability_zone != availability_zone) zones.insert(node.zone);
+    if (!is_same_zone_label(node.availability_zone, availability_zone)) zones.insert(node.zone);
   }
   return zones.size() >= kMinOutsideZoneCount &&
          !registry.has_coordinator_majority(availability_zone);
 }
 
 Task<Status> check_log_spread(ControllerContext context, std::vector<LogGroup> groups) {
-  std::set<std::string> names;
+  ZoneSet names;
   for (const LogGroup& group : groups) {
     if (const auto name = find_confining_availability_zone(group)) names.insert(*name);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "protocol/zone_label.h"
+
 namespace cirrus::controller {
 namespace {
 
@@ -279,7 +281,7 @@ void mark_unconfirmed_replica(FencedGroup& group, const ZoneEvidence& evidence) 
   if (!lacks_witness(group, evidence)) return;
   const auto is_peer_zone = [&](const std::string& zone) {
     return std::ranges::any_of(group, [&](const FencedReplica& peer) {
-      return !is_continuous(peer) && peer.instance.node.zone == zone;
+      return !is_continuous(peer) && is_same_zone_label(peer.instance.node.zone, zone);
     });
   };
   const bool are_peers_abandoned = std::ranges::all_of(

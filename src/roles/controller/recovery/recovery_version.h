@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/log_messages.h"
+#include "protocol/zone_label.h"
 
 namespace cirrus::controller {
 
@@ -32,8 +33,8 @@ using FencedGroup = std::vector<FencedReplica>;
 
 // What the running processes show about the failure that ended a generation.
 struct ZoneEvidence {
-  std::set<std::string> witness_zones;    // Each has a process that has kept running.
-  std::set<std::string> restarted_zones;  // Each has a process that has restarted on a used disk.
+  ZoneSet witness_zones;    // Each has a process that has kept running.
+  ZoneSet restarted_zones;  // Each has a process that has restarted on a used disk.
 };
 
 // Returns the continuous replica of `group` if the group has several replicas and exactly one of

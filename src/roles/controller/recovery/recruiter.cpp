@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "cluster/status/cluster_health.h"
+#include "protocol/zone_label.h"
 #include "roles/controller/failure_detection/link_check.h"
 #include "roles/controller/placement/spread_guard.h"
 #include "roles/controller/state_changes.h"
@@ -31,7 +32,8 @@ bool has_nodes_of_last_view(const ControllerContext& context) {
   return std::ranges::all_of(list_role_assignments(*view), [&](const RoleAssignment& assignment) {
     const bool may_have_failed =
         assignment.node.address == view->controller ||
-        (view->colocated_node.has_value() && assignment.node.zone == view->colocated_node->zone);
+        (view->colocated_node.has_value() &&
+         is_same_zone_label(assignment.node.zone, view->colocated_node->zone));
     return !assignment.is_current || may_have_failed ||
            context.registry.is_alive(assignment.node.id);
   });

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "protocol/zone_label.h"
 #include "roles/controller/controller_context.h"
 #include "roles/controller/recovery/recovery_version.h"
 
@@ -45,7 +46,7 @@ class WitnessPoll {
   const std::vector<FencedGroup>& groups_;
   std::map<NodeId, Query> queries_;
   Version committed_version_ = 0;
-  std::set<std::string> witness_zones_;
+  ZoneSet witness_zones_;
   TaskGroup tasks_;
 };
 

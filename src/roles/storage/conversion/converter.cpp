@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "protocol/zone_label.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::storage {
@@ -19,7 +20,7 @@ constexpr uint64_t kStepsPerBatch = 4;
 Status check_full_replication(const Team* team, NodeId node, uint32_t replica_count) {
   if (team == nullptr || team->find_member(node) == nullptr)
     return make_error(kConversionDeferred, "the node is not a member of the copy's team");
-  std::set<std::string_view> zones;
+  ZoneViewSet zones;
   for (const TeamMember& member : team->members) {
     if (!member.is_ready || member.is_released()) {
       return make_error(kConversionDeferred, "member {} of team {} has no current copy",

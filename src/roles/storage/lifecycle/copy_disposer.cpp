@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "protocol/zone_label.h"
+
 namespace cirrus::storage {
 namespace {
 
@@ -137,7 +139,7 @@ Task<bool> CopyDisposer::check_drained_copy() {
 bool CopyDisposer::has_majority_of_teammates() const {
   if (!host_.is_membership_current()) return false;
   const Team* team = context_.metadata.get_metadata().find_team(lifecycle_.get_membership().team);
-  std::set<std::string_view> zones;
+  ZoneViewSet zones;
   for (const TeamMember& member : team->members) {
     if (member.node.id != context_.node.id && !member.is_released()) zones.insert(member.node.zone);
   }

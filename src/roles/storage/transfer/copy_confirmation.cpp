@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "protocol/shard_messages.h"
+#include "protocol/zone_label.h"
 #include "roles/storage/transfer/transfer_messages.h"
 
 namespace cirrus::storage {
@@ -12,7 +13,7 @@ namespace {
 
 // The answers of one team's members.
 struct Confirmations {
-  std::set<std::string> zones;
+  ZoneSet zones;
   std::vector<rpc::Endpoint> confirming_members;
   std::set<NodeId> refusing_nodes;
 };
@@ -32,7 +33,7 @@ Task<bool> query_team(RoleContext context, TeamId team_id, ConfirmCopyRequest re
   if (team == nullptr) co_return false;
   const bool is_final = purpose == DeletionPurpose::free_space;
   const Version min_row_version = request.min_durable_version;
-  std::set<std::string> zones;
+  ZoneSet zones;
   Confirmations confirmations;
   std::vector<std::pair<NodeInfo, Version>> min_durable_versions;
   TaskGroup queries(context.runtime.get_scheduler());
