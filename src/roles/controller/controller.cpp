@@ -15,6 +15,7 @@
 #include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/failure_detection/coordinator_monitor.h"
 #include "roles/controller/failure_detection/heartbeat_delays.h"
+#include "roles/controller/failure_detection/log_reachability.h"
 #include "roles/controller/failure_detection/outage_monitor.h"
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
@@ -138,11 +139,9 @@ class Controller final : public ControllerRole {
                         "most coordinators answer, but other zones cannot connect to this node");
     }
     if (!recovery_) return std::nullopt;
-    if (has_last_generation_committed_ && !recovery_->has_wait_state() &&
-        is_own_availability_zone_suspect(context_)) {
-      CIRRUS_PROBE("a controller suspects the link of its availability zone");
-      return make_error(ErrorCode::unavailable,
-                        "the heartbeats of other availability zones are late");
+    if (has_term_committed_ && !recovery_->has_wait_state() && is_own_link_suspect(context_)) {
+      CIRRUS_PROBE("late heartbeats make a controller suspect its own link");
+      return make_error(ErrorCode::unavailable, "the heartbeats of most other zones are late");
     }
     // Each proves that another candidate may have a link that this controller lacks.
     const bool is_unreachable = is_unreachable_from_other_zones();
@@ -188,6 +187,17 @@ class Controller final : public ControllerRole {
     context_.health_changed.notify_all();
   }
 
+  // The recruiter's link checks come only after the fence.
+  Task<> check_links_to_old_logs() {
+    for (;;) {
+      co_await sleep_for(kRecoveryPingInterval);
+      if (recovery_status_.phase != RecoveryPhase::fence) continue;
+      const bool is_cut_off = co_await is_cut_off_from_logs(context_);
+      if (recovery_status_.phase != RecoveryPhase::fence) continue;
+      registry_.set_is_controller_cut_off(is_cut_off);
+    }
+  }
+
   // Omits the nodes without a heartbeat in the second half of the ping timeout, which may have
   // failed, and those whose own link explains it.
   size_t count_reporting_zones(const std::vector<NodeId>& nodes) const {
@@ -213,6 +223,7 @@ class Controller final : public ControllerRole {
       co_await race(wait_for_fault(fault), wait_for_forced_recovery(fault),
                     wait_for_history_conflict(fault));
       has_last_generation_committed_ = supervisor_->get_detector().has_committed();
+      has_term_committed_ |= has_last_generation_committed_;
       const bool has_stalled = !fault.is_cause_certain && !has_last_generation_committed_;
       stalled_generation_count_ = has_stalled ? stalled_generation_count_ + 1 : 0;
       for (const NodeId node : fault.blamed_nodes) registry_.record_fault(node);
@@ -251,6 +262,7 @@ class Controller final : public ControllerRole {
     // A commit precedes each such resignation, or a slow network would end every term in turn.
     TaskGroup pings(context_.runtime.get_scheduler());
     if (has_last_generation_committed_) pings.spawn(resign_if_zones_are_unreachable());
+    pings.spawn(check_links_to_old_logs());
     RecoveredGeneration recovered = co_await recovery_->run();
     recovery_.reset();
     update_recovery_start(recovery_status_);
@@ -467,6 +479,7 @@ class Controller final : public ControllerRole {
   uint64_t recovery_count_ = 0;
   uint32_t stalled_generation_count_ = 0;       // Consecutive ones that committed nothing.
   bool has_last_generation_committed_ = false;  // Of this term.
+  bool has_term_committed_ = false;
 
   AuditedHandlers audited_handlers_{context_.runtime};
   rpc::Service service_;

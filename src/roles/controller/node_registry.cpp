@@ -292,7 +292,7 @@ void NodeRegistry::record_link_fault(NodeId node) {
   record_fault(node);
   if (const auto entry = records_.find(node); entry != records_.end()) {
     link_faults_.record_fault(entry->second.report.node, clock_);
-    entry->second.last_late_time = clock_;
+    entry->second.last_link_fault_time = clock_;
   }
 }
 

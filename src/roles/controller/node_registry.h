@@ -35,8 +35,8 @@ struct NodeRecord {
   bool is_relayed = false;  // Whether `report` came through a peer.
   bool is_silent = false;   // It has missed a ping since its last report.
   Duration last_report_time{};
-  // Of the last link fault, relayed report, or report after kLateReportInterval.
-  std::optional<Duration> last_late_time;
+  std::optional<Duration> last_late_time;  // Of a report that was relayed or late.
+  std::optional<Duration> last_link_fault_time;
   Duration last_healthy_time{};
   Duration last_storage_report_time{};  // Of the last report with a StorageProgress.
 
@@ -173,7 +173,8 @@ class NodeRegistry {
   void record_deferred_report(const NodeReport& report);
   // Returns a running node with is_opening_storage(), even if its registration is deferred.
   std::optional<Address> find_opening_node() const;
-  // Whether, in the last link check of recruits, a node answered a peer but not the controller.
+  // Whether, in the last link check of recruits or old logs, a node answered a peer but not the
+  // controller.
   bool is_controller_cut_off() const { return is_controller_cut_off_; }
   void set_is_controller_cut_off(bool is_cut_off) { is_controller_cut_off_ = is_cut_off; }
   // Whether the node has a slower disk than its log peers or its teammates, or a storage replica

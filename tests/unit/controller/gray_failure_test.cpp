@@ -169,6 +169,36 @@ TEST_F(GrayFailure, ControllerThatCannotReachTheLogs) {
 }
 
 // An idle disk shows no stall, so only the recruitment reveals that it hangs.
+// The heartbeats and the election use other connections.
+TEST_F(GrayFailure, NewControllerThatCannotConnectToTheLogs) {
+  ClusterOptions options;
+  options.machines.assign(5, {kStatelessOnly});
+  options.machines.resize(9, {{.stateless = false, .log = true, .storage = true}});
+  start_cluster(std::move(options));
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  call_on_event("controller_elected", "",
+                [&](Process& node) { get_network().block_connections({&node}, logs); });
+  Process& sequencer = cluster->find_role(RoleKind::sequencer);
+  cluster->find_role(RoleKind::controller).crash();
+  if (sequencer.is_running()) sequencer.crash();
+  EXPECT_LT(run_transactions(5s), 5s);
+}
+
+// Each interruption ends a generation, although the controller's own connections work.
+TEST_F(GrayFailure, ControllerWhoseIncomingConnectionsStall) {
+  Process& controller = cluster->find_role(RoleKind::controller);
+  ProcessList peers = cluster->get_nodes();
+  std::erase(peers, &controller);
+  for (int count = 0; count < 3; ++count) {
+    get_network().block_connections(peers, {&controller});
+    get_world().run_for(1100ms);
+    get_network().heal();
+    get_world().run_for(100ms);
+  }
+  EXPECT_LT(run_transactions(1s), 1s);
+  EXPECT_FALSE(has_role(controller, RoleKind::controller));
+}
+
 TEST_F(GrayFailure, RecruitsThatNeverAnswer) {
   const ProcessList logs = cluster->find_roles(RoleKind::log);
   ProcessList spares;

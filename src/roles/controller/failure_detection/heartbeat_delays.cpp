@@ -12,25 +12,52 @@ constexpr size_t kMinLateZoneCount = 2;
 // A node that is silent for longer has failed, and says nothing about its link.
 constexpr Duration kObservationPeriod = 3s;
 
+bool is_recent(const NodeRegistry& registry, std::optional<Duration> time) {
+  return time.has_value() && registry.get_clock() - *time < kObservationPeriod;
+}
+
+bool is_observed(const NodeRegistry& registry, const NodeRecord& record) {
+  return (record.session != 0 || record.is_relayed) && is_recent(registry, record.last_report_time);
+}
+
+bool is_punctual(const NodeRegistry& registry, const NodeRecord& record) {
+  return !is_recent(registry, record.last_late_time) &&
+         registry.get_clock() - record.last_report_time < kLateReportInterval;
+}
+
+// Machines that have failed together send no late heartbeat.
+bool are_most_zones_late(const ControllerContext& context) {
+  const NodeRegistry& registry = context.registry;
+  ZoneViewSet zones;
+  ZoneViewSet punctual_zones;
+  ZoneViewSet resumed_zones;
+  for (const auto& [id, record] : registry.get_records()) {
+    const std::string& zone = record.report.node.zone;
+    if (!is_observed(registry, record) || is_same_zone_label(zone, context.node.zone) ||
+        registry.is_in_late_availability_zone(id)) {
+      continue;
+    }
+    zones.insert(zone);
+    if (is_punctual(registry, record)) punctual_zones.insert(zone);
+    if (is_recent(registry, record.last_late_time)) resumed_zones.insert(zone);
+  }
+  return resumed_zones.size() >= kMinLateZoneCount && 2 * punctual_zones.size() < zones.size();
+}
+
 ZoneSet list_late_availability_zones(const NodeRegistry& registry) {
   struct Zones {
     ZoneViewSet all;
     ZoneViewSet punctual;
   };
   ZoneMap<Zones> availability_zones;
-  const Duration now = registry.get_clock();
   for (const auto& [id, record] : registry.get_records()) {
     const NodeInfo& node = record.report.node;
-    const Duration silence = now - record.last_report_time;
-    if (node.availability_zone.empty() || silence >= kObservationPeriod ||
-        (record.session == 0 && !record.is_relayed)) {
-      continue;
-    }
+    if (node.availability_zone.empty() || !is_observed(registry, record)) continue;
     Zones& zones = availability_zones[node.availability_zone];
     zones.all.insert(node.zone);
-    const bool was_late =
-        record.last_late_time.has_value() && now - *record.last_late_time < kObservationPeriod;
-    if (!was_late && silence < kLateReportInterval) zones.punctual.insert(node.zone);
+    if (is_punctual(registry, record) && !is_recent(registry, record.last_link_fault_time)) {
+      zones.punctual.insert(node.zone);
+    }
   }
   ZoneSet names;
   for (const auto& [name, zones] : availability_zones) {
@@ -64,9 +91,10 @@ void suspect_late_availability_zone(const ControllerContext& context) {
   }
 }
 
-bool is_own_availability_zone_suspect(const ControllerContext& context) {
+bool is_own_link_suspect(const ControllerContext& context) {
   const ZoneSet names = list_late_availability_zones(context.registry);
-  return names.size() > 1 && !names.contains(context.node.availability_zone);
+  return (names.size() > 1 && !names.contains(context.node.availability_zone)) ||
+         are_most_zones_late(context);
 }
 
 }  // namespace cirrus::controller

@@ -10,8 +10,8 @@ namespace cirrus::controller {
 // Suspects the only late availability zone, if the controller and all roles can do without it.
 void suspect_late_availability_zone(const ControllerContext& context);
 
-// Whether several availability zones are late, but not the controller's, whose link is then the
-// likelier fault.
-bool is_own_availability_zone_suspect(const ControllerContext& context);
+// Whether several availability zones are late but not the controller's, or the heartbeats of most
+// other zones are. The controller's own link is then the likelier fault.
+bool is_own_link_suspect(const ControllerContext& context);
 
 }  // namespace cirrus::controller

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "roles/controller/controller_context.h"
+
+namespace cirrus::controller {
+
+// Returns whether logs of the register's last generation send heartbeats and answer a coordinator's
+// ping, but not the controller's. Another candidate could then fence them.
+Task<bool> is_cut_off_from_logs(ControllerContext context);
+
+}  // namespace cirrus::controller
