@@ -166,13 +166,18 @@ Task<Status> revoke_credentials(ClusterSession& session, const RevokeOptions& op
     if (!unlisted_ids.contains(id)) fmt::print("Revoked credential {:016x}.\n", id);
   }
   if (unlisted_ids.empty()) co_return Status();
+  constexpr size_t kMaxNamedIdCount = 10;
+  std::vector<rpc::CredentialId> named_ids(unlisted_ids.begin(), unlisted_ids.end());
+  named_ids.resize(std::min(named_ids.size(), kMaxNamedIdCount));
   // Another authority may have issued them, so the cluster refuses them nevertheless.
-  co_return make_error(ErrorCode::invalid_argument,
-                       "no {} beside the credential or the cluster file lists {:016x}. The cluster "
-                       "now refuses such ids, but if one is mistyped, the intended credential is "
-                       "still valid; repeat the command with that list in place, or with the "
-                       "certificate's file",
-                       kLedgerFileName, fmt::join(unlisted_ids, ", "));
+  co_return make_error(
+      ErrorCode::invalid_argument,
+      "no {} beside the credential or the cluster file lists {:016x}{}. The cluster "
+      "now refuses such ids, but if one is mistyped, the intended credential is "
+      "still valid; repeat the command with that list in place, or with the "
+      "certificate's file",
+      kLedgerFileName, fmt::join(named_ids, ", "),
+      named_ids.size() < unlisted_ids.size() ? " and further ids" : "");
 }
 
 Status confirm_credential(FileSystem& file_system, rpc::CredentialId id) {

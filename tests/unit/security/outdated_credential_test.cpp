@@ -259,10 +259,14 @@ TEST_F(OutdatedCredential, NodeThatFollowsTheLogsServesDataWithoutAController) {
     for (Process* process : cluster_.find_roles(role)) std::erase(idle_coordinators, process);
   }
   ASSERT_GT(2 * idle_coordinators.size(), coordinators.size());
+  const rpc::Endpoint proxy =
+      cluster_.inspect().view->transaction_roles.commit_proxies.front().get_endpoint();
   for (Process* coordinator : idle_coordinators) coordinator->crash();
   world_.run_for(30s);
   const Result<GetValueReply> reply = read_newest_value(*node);
   EXPECT_TRUE(reply.is_ok()) << reply.get_error().to_string();
+  // The proxy's node has no copy, so only its metadata renews its lease.
+  EXPECT_TRUE(call_service(transport_, proxy, AwaitCommitRequest{}).is_ok());
 }
 
 TEST_F(OutdatedCredential, NewClientTakesNoViewFromARevokedServer) {
