@@ -1,6 +1,7 @@
 #include "backup/replay.h"
 
 #include "backup/manifest_scanner.h"
+#include "backup/manifest_validation.h"
 #include "backup/page_versions.h"
 
 namespace cirrus::backup {
@@ -27,7 +28,11 @@ class Replay {
 
   // Starts to read the pages. A later call of either function applies them.
   Task<Status> add_pages(const PageObject& pages) {
-    CIRRUS_ASSERT(pages.newest_version <= plan_.version);
+    if (pages.newest_version > plan_.version) {
+      co_return make_error(ErrorCode::data_corrupt,
+                           "object {} has pages of version {}, but its pass restores version {}",
+                           pages.object.name, pages.newest_version, plan_.version);
+    }
     if (!has_tenant_keys(pages.range)) co_return Status();
     PageRead& read = page_reads_.emplace_back(pages, repository_.get_runtime().get_scheduler());
     read.task.spawn(store_result(read_pages(read), read.status));
@@ -80,6 +85,7 @@ class Replay {
     CIRRUS_CO_RETURN_IF_ERROR(description);
     Result<PageTable> table = deserialize<PageTable>(*description);
     CIRRUS_CO_RETURN_IF_ERROR(table);
+    CIRRUS_CO_RETURN_IF_ERROR(validate_page_table(*table, read.pages));
     read.table = *std::move(table);
     std::vector<const DataObject*> objects{&read.pages.object};
     auto blocks = co_await find_blocks(repository_, std::move(objects), tenants_);
@@ -138,6 +144,7 @@ class Replay {
     MutationList mutations;
     for (const VersionedMutation& versioned : *block) {
       if (versioned.version > plan_.version) break;
+      CIRRUS_CO_RETURN_IF_ERROR(validate_mutation(versioned.mutation));
       page_versions_.filter_mutation(tenant, versioned, mutations);
     }
     co_return co_await target_.write_mutations(tenant, std::move(mutations));

@@ -2,6 +2,7 @@
 
 #include "backup/block_codec.h"
 #include "backup/encryption_key.h"
+#include "backup/manifest_validation.h"
 #include "base/checksum.h"
 #include "runtime/combinators.h"
 
@@ -328,6 +329,8 @@ Task<Result<Manifest>> Repository::read_manifest(SequenceNumber sequence) const 
         make_error(ErrorCode::data_corrupt, "it holds manifest {} of backup {:016x}",
                    manifest->sequence, manifest->store_id));
   }
+  const Status validity = validate_manifest(*manifest);
+  if (!validity.is_ok()) co_return describe_object_error(*store_, name, validity.get_error());
   co_return manifest;
 }
 

@@ -150,9 +150,10 @@ TEST_F(FeedRecording, ClientsCannotWriteOrSeeTheRows) {
       commit_unchecked({MutationType::set, keys.make_change_key(read_head()), "forged"}),
       commit_unchecked({MutationType::clear, keys.get_state_key(), {}}),
       commit_unchecked({MutationType::byte_max, keys.get_head_key(), "\xff"}),
-      commit_unchecked({MutationType::clear_range, "c", kRelativeKeyEnd})};
-  EXPECT_EQ(outcomes, Lines(4, "key_outside_legal_range"));
-  EXPECT_EQ(commit_unchecked({MutationType::clear_range, "d", kServerKeyBegin}), "ok");
+      commit_unchecked({MutationType::clear_range, "c", kRelativeKeyEnd}),
+      commit_unchecked({MutationType::clear_range, "d", kServerKeyBegin})};
+  EXPECT_EQ(outcomes, Lines(5, "key_outside_legal_range"));
+  EXPECT_EQ(commit_unchecked({MutationType::clear_range, "d", kUserKeyEnd}), "ok");
   EXPECT_EQ(read_from(""), Lines{"set c/a 1"});
 
   transaction_.enable_system_key_reads();
