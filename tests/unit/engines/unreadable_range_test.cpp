@@ -157,7 +157,8 @@ TEST(UnreadableRange, ExtractionKeepsTheRowsBetweenMergedRanges) {
   }
   ASSERT_TRUE(write_without_maintenance(*source, batch).is_ok());
   for (auto& [path, offsets] : environment->unreadable_offsets) {
-    const Bytes content = *(*file_system.open_file(path, OpenMode::existing))->read(0, kGibibyte / 32);
+    const Bytes content =
+        *(*file_system.open_file(path, OpenMode::existing))->read(0, kGibibyte / 32);
     size_t offset = 0;
     for (size_t index = 0; const MutationView& row : batch) {
       const size_t found = content.find(row.value.substr(0, 16), offset);
@@ -168,14 +169,16 @@ TEST(UnreadableRange, ExtractionKeepsTheRowsBetweenMergedRanges) {
   ASSERT_GT(scan_damaged_engine(*source, readable_rows).size(), UnreadableRanges::kMaxRangeCount);
 
   const auto destination = *open_native_engine_in(environment, {"copy", true, 0, 128 * kMebibyte});
-  const storage::ShardRecord shard{{{}, Bytes(kAbsoluteKeyEnd)}, {storage::CopyState::complete, true}};
+  const storage::ShardRecord shard{{{}, Bytes(kAbsoluteKeyEnd)},
+                                   {storage::CopyState::complete, true}};
   storage::ReadableRowScan scan({source, {kFirstTeamId, 100}, {shard}, {tenant}}, destination,
                                 /*should_align_ranges=*/true);
   while (!scan.is_finished()) ASSERT_TRUE(scan.run_step(kMebibyte).is_ok());
   for (const auto& [key, value] : readable_rows)
     ASSERT_EQ(*destination->get(key, ReadMode::blocking), value) << escape_bytes(key);
   for (const auto& [range, state] : scan.get_shards().list_records()) {
-    EXPECT_EQ(state.dropped_version, state.copy == storage::CopyState::complete ? 0 : kUnknownAgeVersion);
+    EXPECT_EQ(state.dropped_version,
+              state.copy == storage::CopyState::complete ? 0 : kUnknownAgeVersion);
   }
 }
 

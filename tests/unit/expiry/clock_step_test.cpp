@@ -25,8 +25,8 @@ class ClockStep : public ExpiryFixture {
   }
 
   bool has_problem(std::string_view text) {
-    const ClusterStatus status = cluster_.run(
-        fetch_cluster_status(cluster_.get_transport(), cluster_.get_cluster_file()));
+    const ClusterStatus status =
+        cluster_.run(fetch_cluster_status(cluster_.get_transport(), cluster_.get_cluster_file()));
     return std::ranges::any_of(status.problems, [text](const std::string& problem) {
       return problem.find(text) != std::string::npos;
     });
