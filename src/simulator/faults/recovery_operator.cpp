@@ -76,6 +76,11 @@ void RecoveryOperator::run_command() {
   options_.accepted_losses.clear();
   if (start_time < restart_end_time_) return;
   oracle_.check_listing(outcome.losses);
+  // Without a plan, only the error has that advice.
+  if (outcome.status.has_error(ErrorCode::unavailable) &&
+      outcome.status.get_error().message.find("--without-logs") != std::string::npos) {
+    give_up_lost_logs();
+  }
   for (const LossReport& loss : outcome.losses) {
     options_.accepted_losses.push_back(loss.id);
     // No further node will start, so the logs for which a copy waits are lost for good.

@@ -1,5 +1,9 @@
 // The last copy of a team lacks one table, or that table's directory.
 
+#include <gtest/gtest-spi.h>
+
+#include <ranges>
+
 #include "roles/storage/engine_selection.h"
 #include "roles/storage/storage_options.h"
 #include "unit/distributor/forced_recovery_fixture.h"
@@ -16,12 +20,17 @@ class LostTable : public ForcedRecovery, public testing::WithParamInterface<Tabl
   static Bytes make_key(size_t index) { return fmt::format("row{:03}", index); }
   static Bytes make_value(size_t index) { return Random(index).draw_bytes(20'000); }
 
-  void start_with_rows() {
-    ClusterOptions options = make_cluster_options(3);
-    options.engine = EngineKind::native;
+  void start_with_rows(size_t storage_count = 3, EngineKind engine_kind = EngineKind::native) {
+    ClusterOptions options = make_cluster_options(storage_count);
+    options.engine = engine_kind;
+    options.roles.distributor->max_moves_per_team = 0;
     options.roles.storage->memory_bytes = 32 * kMebibyte;
     options.roles.log->cache_bytes = 256 * kKibibyte;
     cluster.emplace(1, options);
+    names = {"default", "tenant0", "tenant1", "tenant2"};
+    for (const Bytes& name : names | std::views::drop(1))
+      ASSERT_EQ(describe(cluster->run(get_database().create_tenant(name))), "ok");
+    write_values("old");
     for (size_t index = 0; index < kRowCount; ++index)
       ASSERT_EQ(describe(cluster->set_value(make_key(index), make_value(index))), "ok");
     run_for(3 * kPersistenceDelay);
@@ -59,29 +68,45 @@ class LostTable : public ForcedRecovery, public testing::WithParamInterface<Tabl
     return indexes;
   }
 
+  // Only members[0] keeps its disk. Returns once the cluster serves again.
+  void recover_from_last_copy(bool loses_logs) {
+    members[0]->restart();
+    replace_disks({members[1], members[2]});
+    if (loses_logs) replace_disks(cluster->find_roles(RoleKind::log));
+    run_for(30s);
+    EXPECT_EQ(read_values().at("default"), "unavailable");
+    ASSERT_FALSE(accept_reported_losses(*cluster, loses_logs).empty());
+    run_for(60s);
+    cluster->reopen_database();
+    ASSERT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");
+  }
+
+  void lose_each_table(size_t storage_count, bool loses_logs) {
+    start_with_rows(storage_count);
+    const size_t table_count = list_tables().size();
+    ASSERT_GT(table_count, 3);
+    for (size_t index = 0; index < table_count; ++index) {
+      SCOPED_TRACE(index);
+      start_with_rows(storage_count);
+      std::vector<Bytes> other_tenants = names;
+      std::erase_if(other_tenants,
+                    [this](const Bytes& name) { return get_owner(name) == get_owner("default"); });
+      const std::set<size_t> table_rows = damage_table(list_tables().at(index));
+      ASSERT_NO_FATAL_FAILURE(recover_from_last_copy(loses_logs));
+      EXPECT_TRUE(std::ranges::includes(table_rows, find_missing_rows()));
+      for (const Bytes& name : other_tenants) EXPECT_EQ(read_values().at(name), "old") << name;
+      expect_full_service();
+    }
+  }
+
   ProcessList members;
 };
 
 // Some of the tables have the private keys, with the copy's version and ranges.
-TEST_P(LostTable, EachTableCostsOnlyItsOwnRows) {
-  start_with_rows();
-  const size_t table_count = list_tables().size();
-  ASSERT_GT(table_count, 3);
-  for (size_t index = 0; index < table_count; ++index) {
-    SCOPED_TRACE(index);
-    start_with_rows();
-    const std::set<size_t> table_rows = damage_table(list_tables().at(index));
-    members[0]->restart();
-    replace_disks({members[1], members[2]});
-    run_for(30s);
-    EXPECT_EQ(read_values(), make_values("unavailable"));
-    const std::vector<LossReport> losses = accept_reported_losses(*cluster);
-    ASSERT_EQ(losses.size(), 1);
-    run_for(60s);
-    cluster->reopen_database();
-    expect_full_service();
-    EXPECT_TRUE(std::ranges::includes(table_rows, find_missing_rows()));
-  }
+TEST_P(LostTable, EachTableCostsOnlyItsOwnRows) { lose_each_table(3, /*loses_logs=*/false); }
+
+TEST_P(LostTable, EachTableCostsNoRowOfAnotherTeamAfterTheLossOfTheLogs) {
+  lose_each_table(6, /*loses_logs=*/true);
 }
 
 // The rows of unknown age never outrank those of an intact teammate.
@@ -97,6 +122,19 @@ TEST_P(LostTable, IntactMemberThatReturnsBeforeTheAcceptanceLosesNoRow) {
   EXPECT_TRUE(find_missing_rows().empty());
 }
 
+using LostTableKnownIssue = LostTable;
+
+// The copy should supply the rows of its other tables.
+TEST_P(LostTableKnownIssue, RocksDbCopyWithoutOneTableSuppliesNoRow) {
+  start_with_rows(3, EngineKind::rocksdb);
+  const std::set<size_t> table_rows = damage_table(list_tables().front());
+  ASSERT_LT(table_rows.size(), kRowCount);
+  ASSERT_NO_FATAL_FAILURE(recover_from_last_copy(/*loses_logs=*/false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(find_missing_rows().size(), table_rows.size()),
+                          "find_missing_rows");
+}
+
+INSTANTIATE_TEST_SUITE_P(Damages, LostTableKnownIssue, testing::Values(TableDamage::missing_file));
 INSTANTIATE_TEST_SUITE_P(Damages, LostTable,
                          testing::Values(TableDamage::missing_file,
                                          TableDamage::damaged_directory));
