@@ -68,7 +68,7 @@ Task<Result<BackupStatus>> finish_backup(BackupClient client, Duration timeout) 
   const Result<BackupStatus> last = co_await client.wait_until_current(timeout);
   CIRRUS_CO_RETURN_IF_ERROR(last);
   CIRRUS_CO_RETURN_IF_ERROR(check_run(*last, *configuration));
-  const Status stopped = co_await client.stop_backup(*configuration);
+  const Status stopped = co_await client.stop_backup(configuration);
   CIRRUS_CO_RETURN_IF_ERROR(stopped);
 
   const BackupProgress& progress = last->progress;
