@@ -18,8 +18,12 @@ availability zone then took acknowledged commits. A flap, a one-way block and a 
 Two cases need no spread. An availability zone with a majority of the coordinators cannot be lost anyway. With log nodes in only one other zone, a fault of that machine cannot be
 told from one of the link, and must not stop the commits. `status` claims no tolerance of an availability zone in either case.
 
+The first version counted each log node that a coordinator could ping. A model that tested two availability zones with a witness showed that a one-way block of one then stopped
+all commits: its nodes answered, but could serve no log. A node therefore also drops out if its links with the controller fail while those of a majority of the coordinators work in
+the same checks. A fault of the controller's availability zone would affect that majority too.
+
 The recruiter asserts that the logs that it starts are those that have passed this check. The script `disturbed_availability_zone_loss` checks the published generations.
 
 ## Cost
 
-If the other log nodes run, but fail every link check, commits wait although one availability zone could serve. That takes faults in two availability zones.
+With logs in only two availability zones, a partial fault of one costs the two checks, and they may not conclude while its link merely loses packets.

@@ -13,6 +13,8 @@ namespace {
 
 // Several probes of monitor_coordinators().
 constexpr Duration kCutOffDuration = 2s;
+// Covers the recovery attempts that need the record.
+constexpr Duration kUnreachableDuration = 3s;
 constexpr Duration kMinRecentFaultDuration = 5s;
 // Longer than a failed link check, which must outrank a link that is only slow.
 constexpr Duration kSlowLinkRenewalInterval = 1s;
@@ -82,6 +84,7 @@ SessionId NodeRegistry::open_session(NodeReport report) {
   NodeRecord& record = records_[report.node.id];
   if (std::exchange(record.session, ++last_session_) != 0) session_replaced_.notify_all();
   record.last_report_time = clock_;
+  record.registration_time = clock_;
   record.cpu_sample_time = clock_;
   record.sampled_cpu_time = report.cpu_time;
   last_registration_time_ = clock_;
@@ -330,6 +333,11 @@ bool NodeRegistry::is_in_late_availability_zone(NodeId node) const {
   const NodeRecord* record = find_node(node);
   return clock_ < lateness_expiry_ && record != nullptr &&
          is_same_zone_label(record->report.node.availability_zone, late_availability_zone_);
+}
+
+bool NodeRegistry::is_unreachable(NodeId node) const {
+  const auto entry = unreachable_times_.find(node);
+  return entry != unreachable_times_.end() && clock_ - entry->second < kUnreachableDuration;
 }
 
 // A member may have restarted with other labels.

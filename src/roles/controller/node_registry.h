@@ -34,6 +34,7 @@ struct NodeRecord {
   SessionId session = 0;    // 0 while disconnected.
   bool is_relayed = false;  // Whether `report` came through a peer.
   bool is_silent = false;   // It has missed a ping since its last report.
+  Duration registration_time{};
   Duration last_report_time{};
   std::optional<Duration> last_late_time;  // Of a report that was relayed or late.
   std::optional<Duration> last_link_fault_time;
@@ -121,6 +122,10 @@ class NodeRegistry {
   // See heartbeat_delays.h. It counts as a link fault of each node there.
   void record_late_availability_zone(const std::string& name);
   bool is_in_late_availability_zone(NodeId node) const;
+
+  // See monitor_log_links(). The record expires after a few seconds.
+  void record_unreachable_node(NodeId node) { unreachable_times_[node] = clock_; }
+  bool is_unreachable(NodeId node) const;
 
   // Those of the register.
   void set_coordinators(const std::vector<NodeInfo>& coordinators) { coordinators_ = coordinators; }
@@ -215,6 +220,7 @@ class NodeRegistry {
   Duration lateness_expiry_{};
   std::vector<NodeInfo> coordinators_;
   std::map<NodeId, Duration> cut_off_times_;
+  std::map<NodeId, Duration> unreachable_times_;
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;

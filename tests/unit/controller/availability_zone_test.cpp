@@ -214,6 +214,58 @@ TEST_P(AvailabilityZoneLink, RolesStayOutsideALossyAvailabilityZone) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AvailabilityZoneLink, testing::Range(0, 6));
 
+// Two availability zones have the logs, and a third has only a coordinator. The parameter selects
+// the seed and the disturbed one of the two.
+class WitnessLayout : public AvailabilityZoneLink {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = make_options(6);
+    options.availability_zone_count = 2;
+    start_cluster(std::move(options), GetParam());
+    cluster->add_machine({GetParam() / 2 % 2 == 0 ? kStatelessOnly : kStorageOnly}, "witness");
+    run_transactions(10s);
+    wait_until_spread();
+    ASSERT_EQ(fetch_status().fault_tolerance->availability_zone_count, 1);
+    name = fmt::format("az{}", GetParam() % 2);
+  }
+};
+
+TEST_P(WitnessLayout, FlappingLeavesALogOutside) {
+  for (const Duration outage : {150ms, 250ms, 350ms, 550ms, 750ms}) {
+    get_network().isolate(list_members(name));
+    check_spread_for(outage);
+    get_network().heal();
+    check_spread_for(600ms);
+  }
+  check_loss_is_tolerated();
+}
+
+TEST_P(WitnessLayout, InboundBlockKeepsCommits) {
+  get_network().block_connections(list_outside_processes(), list_members(name));
+  EXPECT_LT(run_transactions(30s), 5s);
+  check_loss_is_tolerated();
+}
+
+TEST_P(WitnessLayout, OutboundBlockKeepsCommits) {
+  get_network().block_connections(list_members(name), list_outside_processes());
+  EXPECT_LT(run_transactions(30s), 5s);
+  check_loss_is_tolerated();
+}
+
+TEST_P(WitnessLayout, PartitionBetweenTheLogsKeepsCommits) {
+  get_network().partition(list_members("az0"), list_members("az1"));
+  EXPECT_LT(run_transactions(30s), 5s);
+  check_acknowledged_commits();
+}
+
+TEST_P(WitnessLayout, PacketLossKeepsCommits) {
+  get_network().lose_packets(list_members(name), list_outside_processes(), 0.4);
+  EXPECT_LT(run_transactions(30s), 5s);
+  check_loss_is_tolerated();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WitnessLayout, testing::Range(0, 4));
+
 // The coordinators confirm that no log node is left elsewhere.
 TEST_F(AvailabilityZones, LogsShareOneAvailabilityZoneIfTheOtherLogNodesAreLost) {
   ClusterOptions options = make_options(9);

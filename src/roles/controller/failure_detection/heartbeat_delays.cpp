@@ -20,11 +20,6 @@ bool is_observed(const NodeRegistry& registry, const NodeRecord& record) {
   return (record.session != 0 || record.is_relayed) && is_recent(registry, record.last_report_time);
 }
 
-bool is_punctual(const NodeRegistry& registry, const NodeRecord& record) {
-  return !is_recent(registry, record.last_late_time) &&
-         registry.get_clock() - record.last_report_time < kLateReportInterval;
-}
-
 // Machines that have failed together send no late heartbeat.
 bool are_most_zones_late(const ControllerContext& context) {
   const NodeRegistry& registry = context.registry;
@@ -83,6 +78,11 @@ bool can_serve_without(const ControllerContext& context, const std::string& avai
 }
 
 }  // namespace
+
+bool is_punctual(const NodeRegistry& registry, const NodeRecord& record) {
+  return !is_recent(registry, record.last_late_time) &&
+         registry.get_clock() - record.last_report_time < kLateReportInterval;
+}
 
 void suspect_late_availability_zone(const ControllerContext& context) {
   const ZoneSet names = list_late_availability_zones(context.registry);

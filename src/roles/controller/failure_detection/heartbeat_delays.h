@@ -7,6 +7,9 @@
 
 namespace cirrus::controller {
 
+// Whether the node's heartbeats have recently had no gap.
+bool is_punctual(const NodeRegistry& registry, const NodeRecord& record);
+
 // Suspects the only late availability zone, if the controller and all roles can do without it.
 void suspect_late_availability_zone(const ControllerContext& context);
 

@@ -305,8 +305,10 @@ std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView
       count_confined_groups(proposed_roles->log_groups) <
           count_confined_groups(view.get_generation().log_groups) ||
       (proposed_skew < skew && proposed.get_cost().unfitness <= current.get_cost().unfitness);
-  const bool is_better = is_better_spread ||
-                         (is_as_healthy && (is_resized || (is_less_busy && proposed_skew <= skew)));
+  const bool is_better =
+      !has_late_role(registry_, *proposed_roles) &&
+      (is_better_spread ||
+       (is_as_healthy && (is_resized || (is_less_busy && proposed_skew <= skew))));
   if (!is_better) {
     improvement_start_time_.reset();
     return std::nullopt;

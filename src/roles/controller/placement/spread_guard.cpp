@@ -7,12 +7,15 @@
 #include "cluster/placement_policy.h"
 #include "protocol/link_messages.h"
 #include "protocol/zone_label.h"
+#include "roles/controller/failure_detection/heartbeat_delays.h"
 #include "rpc/service_ids.h"
 
 namespace cirrus::controller {
 namespace {
 
 constexpr size_t kMinOutsideZoneCount = 2;
+// Registrations follow the end of a fault, whose heartbeats a new session has not shown.
+constexpr Duration kMinSessionAge = 1s;
 
 std::vector<NodeInfo> list_usable_log_nodes(const ControllerContext& context, bool is_alive) {
   const ClusterConfiguration& configuration = context.store.get_state().configuration;
@@ -34,6 +37,7 @@ std::vector<NodeInfo> list_absent_log_nodes(const ControllerContext& context) {
     for (const LogGroup& group : state.generations.back().log_groups) {
       for (const RoleInstance& log : group.replicas) {
         if (context.registry.find_node(log.node.id) == nullptr &&
+            !context.registry.is_unreachable(log.node.id) &&
             !state.configuration.is_drained(log.node.id)) {
           nodes.push_back(log.node);
         }
@@ -86,6 +90,34 @@ Task<Status> check_confinement(ControllerContext context, std::string availabili
   co_return Status();
 }
 
+// Returns those of `nodes` that do not answer the controller, or cannot connect to it.
+Task<std::set<NodeId>> find_disconnected_nodes(ControllerContext context,
+                                               std::vector<NodeInfo> nodes) {
+  const PingPeersRequest request{{context.node}, context.options.link_check_timeout};
+  CallSet<NodeId, PingPeersReply> calls(context.runtime, request.timeout);
+  for (const NodeInfo& node : nodes) {
+    calls.add(node.id, context.transport.call({node.address, kLinkService}, request));
+  }
+  std::set<NodeId> disconnected_nodes;
+  while (const auto completion = co_await calls.read_next()) {
+    const auto& [node, reply] = *completion;
+    if (!reply.is_ok() || !reply->unreachable_peers.empty()) disconnected_nodes.insert(node);
+  }
+  co_return disconnected_nodes;
+}
+
+bool has_steady_majority(const NodeRegistry& registry, Duration start_time,
+                         const std::set<NodeId>& disconnected_nodes) {
+  const size_t steady_count =
+      std::ranges::count_if(registry.get_coordinators(), [&](const NodeInfo& member) {
+        if (!registry.is_alive(member.id) || disconnected_nodes.contains(member.id)) return false;
+        const NodeRecord& record = *registry.find_node(member.id);
+        return record.registration_time + kMinSessionAge <= start_time &&
+               is_punctual(registry, record);
+      });
+  return steady_count >= get_majority_size(registry.get_coordinators().size());
+}
+
 }  // namespace
 
 std::optional<std::string> find_confining_availability_zone(const LogGroup& group) {
@@ -100,7 +132,8 @@ bool is_usable_for_log(const NodeRegistry& registry, const ClusterConfiguration&
                        const NodeRecord& record) {
   const NodeReport& report = record.report;
   return report.capabilities.log && !report.is_stopping && !record.has_lacked_log_space &&
-         !configuration.is_drained(report.node.id) && !registry.has_hung_disk(report.node.id);
+         !registry.is_unreachable(report.node.id) && !configuration.is_drained(report.node.id) &&
+         !registry.has_hung_disk(report.node.id);
 }
 
 bool must_spread_beyond(const NodeRegistry& registry, const std::string& availability_zone,
@@ -127,6 +160,33 @@ Task<Status> check_log_spread(ControllerContext context, std::vector<LogGroup> g
                          status.get_error().message);
   }
   co_return Status();
+}
+
+Task<> monitor_log_links(ControllerContext context) {
+  NodeRegistry& registry = context.registry;
+  // Most recoveries end before the first check.
+  co_await sleep_for(context.options.link_check_timeout);
+  for (std::set<NodeId> previous_nodes;; co_await sleep_for(context.options.tick_interval)) {
+    std::vector<NodeInfo> nodes = list_absent_log_nodes(context);
+    std::ranges::copy(list_usable_log_nodes(context, true), std::back_inserter(nodes));
+    const Duration start_time = registry.get_clock();
+    if (list_availability_zones(nodes).size() < 2 ||
+        !has_steady_majority(registry, start_time, {})) {
+      previous_nodes.clear();
+      continue;
+    }
+    std::ranges::copy(registry.get_coordinators(), std::back_inserter(nodes));
+    std::set<NodeId> disconnected_nodes =
+        co_await find_disconnected_nodes(context, std::move(nodes));
+    if (!has_steady_majority(registry, start_time, disconnected_nodes)) disconnected_nodes.clear();
+    for (const NodeId node : disconnected_nodes) {
+      if (!previous_nodes.contains(node)) continue;
+      CIRRUS_PROBE("a log node is unreachable although the coordinators are not");
+      registry.record_unreachable_node(node);
+    }
+    previous_nodes = std::move(disconnected_nodes);
+    if (previous_nodes.empty()) co_await sleep_for(context.options.link_check_timeout);
+  }
 }
 
 }  // namespace cirrus::controller

@@ -13,7 +13,7 @@ namespace cirrus::controller {
 // Returns the availability zone that holds all replicas of `group`, if there are several.
 std::optional<std::string> find_confining_availability_zone(const LogGroup& group);
 
-// Whether the node would accept a log, and by its own report could run one.
+// Whether the node would accept a log, by its own report could run one, and is not unreachable.
 bool is_usable_for_log(const NodeRegistry& registry, const ClusterConfiguration& configuration,
                        const NodeRecord& record);
 
@@ -27,5 +27,10 @@ bool must_spread_beyond(const NodeRegistry& registry, const std::string& availab
 // Fails with unavailable if one of `groups` is confined, unless a majority of the coordinators is
 // alive and confirms that it need not spread.
 Task<Status> check_log_spread(ControllerContext context, std::vector<LogGroup> groups);
+
+// Records the log nodes that lack a link to or from the controller in two consecutive checks, while
+// a majority of the coordinators has both and sends punctual heartbeats. The fault is then not in
+// the link of the controller's availability zone. Never returns.
+Task<> monitor_log_links(ControllerContext context);
 
 }  // namespace cirrus::controller

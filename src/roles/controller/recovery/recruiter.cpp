@@ -82,6 +82,13 @@ std::string describe_space_wait(const NodeReport& report) {
 
 }  // namespace
 
+Recruiter::Recruiter(const ControllerContext& context, ProgressCallback report_progress)
+    : context_(context),
+      report_progress_(std::move(report_progress)),
+      tasks_(context.runtime.get_scheduler()) {
+  tasks_.spawn(monitor_log_links(context_));
+}
+
 Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration configuration) {
   Result<GenerationRoles> roles = co_await place_roles(configuration);
   CIRRUS_CO_RETURN_IF_ERROR(roles);

@@ -12,8 +12,7 @@ namespace cirrus::controller {
 // fault, and repeated timeouts lengthen the next ones.
 class Recruiter {
  public:
-  Recruiter(const ControllerContext& context, ProgressCallback report_progress)
-      : context_(context), report_progress_(std::move(report_progress)) {}
+  Recruiter(const ControllerContext& context, ProgressCallback report_progress);
 
   // Returns roles on nodes that can reach each other.
   Task<Result<GenerationRoles>> select_roles(ClusterConfiguration configuration);
@@ -48,6 +47,7 @@ class Recruiter {
   std::vector<LogGroup> approved_log_groups_;  // By the last check_log_spread().
   uint32_t link_failure_count_ = 0;
   uint32_t timeout_count_ = 0;
+  TaskGroup tasks_;
 };
 
 }  // namespace cirrus::controller
