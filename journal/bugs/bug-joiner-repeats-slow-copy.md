@@ -9,4 +9,6 @@
 - **Cost:** A checkpoint may hold the logs for longer while compaction replaces large tables.
 
 The seed 1235456321 had a similar message, but no bug. The simulator delayed the joiner's opening until 74 s of the 120 s for the repair had passed. The joiner then applied
-120 s of the stream in 45 s, and was 3.6 s behind at the deadline. That limit now counts from the end of the delay, as it does for every other fault.
+120 s of the stream in 45 s, and was 3.6 s behind at the deadline. The check was wrong: it gives every other fault 120 s after its end, and after this one, which lasts up to 90 s,
+it demanded a replay at 3.6 times real time from nodes that may have 128 KiB of memory. The deadline stays for the copy, the membership, the coordinators and the old generations.
+Only if all of those are complete by then does the remaining lag get until 120 s after the delay.

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <limits>
+
 #include "simulator/checks/availability_prober.h"
 #include "simulator/checks/backup_checker.h"
 #include "simulator/checks/commit_prober.h"
@@ -238,9 +240,26 @@ class RandomRun {
       status = cluster_.wait_until_fully_replicated(timeout, has_lost_machines);
       return status.is_ok();
     });
-    if (is_repaired) return world_.log("fully_replicated", {});
+    if (is_repaired || (has_lost_machines && wait_for_delayed_joiners())) {
+      return world_.log("fully_replicated", {});
+    }
     violations_.add("liveness: not fully replicated after {}: {}", occasion,
                     status.get_error().message);
+  }
+
+  // An injected delay of its opening leaves a joiner a backlog of up to 90 s. If the repair is
+  // otherwise complete, the limit for applying that backlog counts from the end of the delay.
+  bool wait_for_delayed_joiners() {
+    const Duration deadline =
+        cluster_.get_nodes().front()->get_device().engine_opening_end_time + kLivenessTimeout;
+    if (world_.get_time() >= deadline) return false;
+    ClusterSnapshot snapshot = cluster_.inspect_with_metadata();
+    snapshot.remove_irreplaceable_coordinator();
+    for (auto& [id, report] : snapshot.reports) {
+      if (report.storage) report.storage->applied_version = std::numeric_limits<Version>::max();
+    }
+    return snapshot.check_full_replication().is_ok() &&
+           cluster_.wait_until_fully_replicated(deadline - world_.get_time(), true).is_ok();
   }
 
   std::string describe_shortfall() {
@@ -269,13 +288,6 @@ class RandomRun {
     if (prober_.get_max_latency() > kRecoveryLimit) {
       violations_.add("liveness: a tolerated failure blocked commits for more than {} s: {}",
                       to_seconds(kRecoveryLimit), describe_shortfall());
-    }
-    // A delay of the engines' opening is a fault too, and the limit counts from the last one's end.
-    const Duration opening_end_time =
-        cluster_.get_nodes().front()->get_device().engine_opening_end_time;
-    if (opening_end_time > world_.get_time()) {
-      static_cast<void>(
-          cluster_.wait_until_fully_replicated(opening_end_time - world_.get_time(), true));
     }
     wait_for_repair("a permanent failure", true);
   }

@@ -35,7 +35,7 @@ bool has_reply(const FencedGroup& group) {
 bool has_absent_log(const std::vector<FencedGroup>& groups, const std::string& zone) {
   return std::ranges::any_of(groups, [&](const FencedGroup& group) {
     return std::ranges::any_of(group, [&](const FencedReplica& replica) {
-      return !replica.reply.has_value() && replica.instance.node.zone == zone;
+      return !replica.reply.has_value() && is_same_zone_label(replica.instance.node.zone, zone);
     });
   });
 }
