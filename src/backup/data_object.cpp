@@ -59,8 +59,8 @@ Task<Status> read_adjacent_blocks(const Repository& repository,
   ObjectStore& store = repository.get_store();
   const std::string& name = blocks[run.front()].object->name;
   const uint64_t offset = blocks[run.front()].entry.offset;
-  const Result<Bytes> stored =
-      co_await store.read_object(name, offset, get_end_offset(blocks[run.back()].entry) - offset);
+  const Result<Bytes> stored = co_await repository.read_object(
+      name, offset, get_end_offset(blocks[run.back()].entry) - offset);
   if (!stored.is_ok()) co_return describe_object_error(store, name, stored.get_error());
   BlockCodec codec(repository.get_backup_key(), name);
   for (const size_t index : run) {

@@ -236,7 +236,7 @@ Task<Status> Repository::check_conditional_writes() const {
 }
 
 Task<Status> Repository::check_object(const DataObject& object) const {
-  const Result<Bytes> last_byte = co_await store_->read_object(object.name, object.size - 1, 1);
+  const Result<Bytes> last_byte = co_await read_object(object.name, object.size - 1, 1);
   if (!last_byte.is_ok()) {
     co_return describe_object_error(*store_, object.name, last_byte.get_error());
   }
@@ -271,6 +271,20 @@ Task<Status> Repository::check_previous_manifest(SequenceNumber sequence,
   if (serialize(*stored) == serialize(*previous)) co_return Status();
   co_return make_error(ErrorCode::object_exists, "another writer has replaced manifest {} of {}",
                        previous->sequence, store_->get_url());
+}
+
+Task<Result<Bytes>> Repository::read_object(std::string name, uint64_t offset, size_t size) const {
+  constexpr int kMaxAttemptCount = 8;
+  constexpr Duration kRetryDelay = 100ms;
+  for (int attempt = 1;; ++attempt, co_await sleep_for(kRetryDelay)) {
+    Result<Bytes> content = co_await store_->read_object(name, offset, size);
+    if (!content.has_error(ErrorCode::io_error)) co_return content;
+    const Status identity = co_await check_identity();
+    if (!identity.is_ok()) co_return content;
+    if (attempt == kMaxAttemptCount) {
+      co_return Error{ErrorCode::data_corrupt, content.get_error().message};
+    }
+  }
 }
 
 Task<Status> Repository::create_object(std::string name, Bytes content) const {
@@ -319,7 +333,7 @@ Task<Status> Repository::create_manifest(Manifest manifest) const {
 
 Task<Result<Manifest>> Repository::read_manifest(SequenceNumber sequence) const {
   const std::string name = make_manifest_name(sequence);
-  const Result<Bytes> content = co_await store_->read_object(name, 0, kMaxRecordBytes);
+  const Result<Bytes> content = co_await read_object(name, 0, kMaxRecordBytes);
   Result<Manifest> manifest = decode_manifest(content, get_backup_key(), name);
   if (!manifest.is_ok()) co_return describe_object_error(*store_, name, manifest.get_error());
   if (manifest->sequence != sequence || manifest->store_id != identity_.store_id ||

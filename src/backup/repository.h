@@ -89,6 +89,9 @@ class Repository {
   // Checks that the data objects of `manifest` exist and have their sizes.
   Task<Status> check_objects(const Manifest& manifest) const;
 
+  // Fails with data_corrupt if this object keeps failing with io_error while the identity is
+  // readable, as with a bad sector or an archived object.
+  Task<Result<Bytes>> read_object(std::string name, uint64_t offset, size_t size) const;
   Task<Status> create_object(std::string name, Bytes content) const;
 
   // `previous` is the manifest that `manifest` continues. Fails with object_exists if another

@@ -30,9 +30,9 @@ Task<> ChainAudit::run_rounds(size_t max_manifest_count, Duration interval) {
   while (true) {
     co_await sleep_for(interval);
     if (!context_.manifest.has_value() || !context_.check_ownership().is_ok()) continue;
-    // The writer reports the failures of the store.
-    const Status status = co_await check_oldest_manifests();
-    if (status.is_ok()) static_cast<void>(co_await check_newest_manifests(max_manifest_count));
+    // The writer reports the failures of the whole store.
+    static_cast<void>(co_await check_oldest_manifests());
+    co_await check_newest_manifests(max_manifest_count);
   }
 }
 
@@ -48,13 +48,12 @@ Task<Status> ChainAudit::check_oldest_manifests() {
     const Result<Inspection> inspection = co_await inspect_manifest(sequence);
     CIRRUS_CO_RETURN_IF_ERROR(inspection);
     if (!inspection->loss.has_value()) break;
-    const Status status = co_await record_loss({sequence, sequence, {}, inspection->loss->message});
-    CIRRUS_CO_RETURN_IF_ERROR(status);
+    co_await record_loss({sequence, sequence, {}, inspection->loss->message});
   }
   co_return Status();
 }
 
-Task<Status> ChainAudit::check_newest_manifests(size_t max_count) {
+Task<> ChainAudit::check_newest_manifests(size_t max_count) {
   const Duration request_interval =
       context_.options.manifest_interval / kRequestsPerManifestInterval;
   // It is recorded with the next readable manifest, whose end limits the window before it.
@@ -73,17 +72,12 @@ Task<Status> ChainAudit::check_newest_manifests(size_t max_count) {
       continue;
     }
 
-    Result<Inspection> inspection = co_await inspect_manifest(sequence);
-    // A round takes too long to begin again after each failure of the store.
-    for (; !inspection.is_ok(); inspection = co_await inspect_manifest(sequence)) {
-      co_await sleep_for(context_.options.manifest_interval);
-    }
-    auto& [manifest, loss] = *inspection;
+    Inspection inspection = co_await inspect_with_retries(sequence);
+    auto& [manifest, loss] = inspection;
     if (manifest.has_value() && span.has_value()) {
       span->previous_end = manifest->time_samples.back();
       span->previous_end.version = manifest->end_version;
-      const Status status = co_await record_loss(*std::exchange(span, std::nullopt));
-      CIRRUS_CO_RETURN_IF_ERROR(status);
+      co_await record_loss(*std::exchange(span, std::nullopt));
     }
     if (manifest.has_value() && successor.has_value() && has_forked(*manifest, *successor)) {
       loss = check_succession(*manifest, *successor).get_error();
@@ -96,8 +90,20 @@ Task<Status> ChainAudit::check_newest_manifests(size_t max_count) {
     co_await sleep_for(request_interval * (1 + std::ssize(list_data_objects(*manifest))));
     successor = std::move(manifest);
   }
-  if (span.has_value()) co_return co_await record_loss(*std::move(span));
-  co_return Status();
+  if (span.has_value()) co_await record_loss(*std::move(span));
+}
+
+// A round takes too long to begin again after each failure of the store. An object that keeps
+// failing while the identity is readable cannot be restored, so it counts as lost.
+Task<ChainAudit::Inspection> ChainAudit::inspect_with_retries(SequenceNumber sequence) {
+  constexpr int kMaxFailureCount = 30;
+  for (int failure_count = 0;; co_await sleep_for(context_.options.manifest_interval)) {
+    Result<Inspection> inspection = co_await inspect_manifest(sequence);
+    if (inspection.is_ok()) co_return *std::move(inspection);
+    const Status identity = co_await repository_.check_identity();
+    failure_count = identity.is_ok() ? failure_count + 1 : 0;
+    if (failure_count == kMaxFailureCount) co_return Inspection{.loss = inspection.get_error()};
+  }
 }
 
 // A loss counts only if it repeats, and if the store has its identity after each attempt.
@@ -121,7 +127,7 @@ Task<Result<ChainAudit::Inspection>> ChainAudit::inspect_manifest(SequenceNumber
 
 // Finds the first pass that needs none of the span's manifests, or a later one if those in between
 // are unreadable.
-Task<Status> ChainAudit::record_loss(LostSpan span) {
+Task<> ChainAudit::record_loss(LostSpan span) {
   const std::vector<Window> windows = context_.get_manifest().state.windows;
   SequenceNumber low = span.last_sequence + 1;
   SequenceNumber high = low;  // Exclusive.
@@ -135,7 +141,6 @@ Task<Status> ChainAudit::record_loss(LostSpan span) {
   while (low < high) {
     const SequenceNumber middle = low + (high - low) / 2;
     const Result<Manifest> manifest = co_await repository_.read_manifest(middle);
-    if (!manifest.is_ok() && !is_damage(manifest.get_error())) co_return manifest.get_error();
     const std::optional<CompletedPass> pass =
         manifest.is_ok() ? manifest->state.completed_pass : std::nullopt;
     if (pass.has_value() && pass->first_sequence > span.last_sequence) {
@@ -146,11 +151,10 @@ Task<Status> ChainAudit::record_loss(LostSpan span) {
     }
   }
   // Retention may have deleted the objects meanwhile.
-  if (span.last_sequence < find_first_audited_sequence()) co_return Status();
+  if (span.last_sequence < find_first_audited_sequence()) co_return;
   CIRRUS_PROBE("a backup finds that its store has lost an object");
   context_.role.runtime.log(Severity::error, "backup_object_lost", "{}", span.cause);
   context_.pending_changes.lost_spans.push_back(std::move(span));
-  co_return Status();
 }
 
 }  // namespace cirrus::backup

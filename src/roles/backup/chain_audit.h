@@ -22,9 +22,10 @@ class ChainAudit {
   };
 
   Task<> run_rounds(size_t max_manifest_count, Duration interval);
-  Task<Status> check_newest_manifests(size_t max_count);
+  Task<> check_newest_manifests(size_t max_count);
   Task<Result<Inspection>> inspect_manifest(SequenceNumber sequence);
-  Task<Status> record_loss(LostSpan span);
+  Task<Inspection> inspect_with_retries(SequenceNumber sequence);
+  Task<> record_loss(LostSpan span);
   SequenceNumber find_first_audited_sequence() const;
 
   ManagerContext& context_;

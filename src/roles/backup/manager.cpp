@@ -4,11 +4,13 @@
 #include "backup/lost_spans.h"
 #include "base/probe.h"
 #include "roles/backup/chain_writer.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::backup {
 namespace {
 
 constexpr Duration kSuspendedReadInterval = 5s;
+constexpr Duration kOldestCheckTimeout = 2s;
 
 // Whether `newest` is `known`, or its successor from a write that has seemed to fail.
 bool is_continuation(const std::optional<Manifest>& known, std::optional<Manifest> newest) {
@@ -76,7 +78,9 @@ Task<Status> Manager::read_chain_end(const Repository& repository) {
   context_.next_sequence = end->next_sequence;
   if (!retention_.has_value()) retention_.emplace(context_, repository);
   if (!audit_.has_value()) audit_.emplace(context_, repository);
-  co_return co_await audit_->check_oldest_manifests();
+  // No failure of an old object may keep the writer from starting. The audit repeats this check.
+  co_await race(discard_result(audit_->check_oldest_manifests()), run_timer(kOldestCheckTimeout));
+  co_return Status();
 }
 
 BackupProgress Manager::get_progress() const {

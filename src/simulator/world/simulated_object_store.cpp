@@ -45,6 +45,9 @@ Task<Result<Bytes>> SimulatedObjectStore::read_object(std::string name, uint64_t
                                                       size_t size) {
   const Status status = co_await delay_operation();
   CIRRUS_CO_RETURN_IF_ERROR(status);
+  if (const auto error = faults_.read_errors.find(name); error != faults_.read_errors.end()) {
+    co_return make_error(error->second, "cannot read {}/{}", url_, name);
+  }
   const auto object = get_visible_objects().find(name);
   if (object == get_visible_objects().end()) {
     co_return make_error(ErrorCode::file_not_found, "{}/{} does not exist", url_, name);

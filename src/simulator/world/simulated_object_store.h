@@ -20,6 +20,7 @@ struct ObjectStoreFaults {
   bool is_unmounted = false;
   // A creation fails with disk_full if the objects would exceed this size.
   std::optional<uint64_t> capacity_bytes;
+  std::map<std::string, ErrorCode> read_errors;  // Each read of these objects fails.
 };
 
 // The objects of one URL, which all processes of a World share.

@@ -110,6 +110,35 @@ TEST_F(BackupLoss, ALostObjectEndsTheWindowAndItsVersionsAreKeptForItsReturn) {
   EXPECT_EQ(check_restore(version), "ok");
 }
 
+TEST_F(BackupLoss, AnObjectThatKeepsFailingCountsAsLost) {
+  start_backup();
+  size_t window_count = 1;
+  for (const ErrorCode code : {ErrorCode::io_error, ErrorCode::unavailable}) {
+    run_for(10s);
+    const backup::SequenceNumber sequence = read_manifests().back().sequence - 2;
+    get_store()
+        .get_faults()
+        .read_errors[read_manifests().at(sequence).mutation_objects.at(0).name] = code;
+    run_for(180s);
+    check_listed_windows(++window_count);
+  }
+}
+
+TEST_F(BackupLoss, ANewManagerWritesAlthoughTheOldestObjectIsUnreadable) {
+  start_backup();
+  const std::string name = read_manifests().front().catalog.value().name;
+  for (const ErrorCode code : {ErrorCode::unavailable, ErrorCode::io_error}) {
+    get_store().get_faults().read_errors[name] = code;
+    Process& manager = cluster->find_role(RoleKind::backup);
+    manager.crash();
+    run_for(15s);
+    EXPECT_LT(get_status().progress.lag.value(), 5s);
+    manager.restart();
+  }
+  check_listed_windows(1);
+  EXPECT_EQ(verify_store().problem_count, 1);
+}
+
 TEST_F(BackupLoss, TheLossOfAllDataObjectsBeginsANewSnapshot) {
   start_backup();
   run_for(100s);
