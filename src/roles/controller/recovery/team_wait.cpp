@@ -13,29 +13,29 @@ namespace {
 
 constexpr std::string_view kRecoverCommand = "cirruskv recover --accept-data-loss";
 
-// A process that has restarted knows a committed version only from its copy.
-bool knows_committed_version(const NodeReport& report) {
-  return report.has_seen_running_generation ||
-         (report.storage.has_value() && report.storage->committed_version > 0);
+// A process that has restarted knows versions only from its copy. That of a new team may not have
+// reached the disk yet, which is an answer too, whereas a damaged one hides its version.
+bool can_report_version(const NodeReport& report) {
+  return report.has_seen_running_generation || !report.storage.has_value() ||
+         !report.storage->is_damaged;
 }
 
-// Returns ok if a ready member of `team` can show that the logs are old, or if it has none.
+// Returns ok if a ready member of `team` has reported its version, or no further one can.
 Status check_members(const Team& team, const NodeRegistry& registry) {
   std::vector<std::string> addresses;
   const NodeReport* opening_member = nullptr;
   for (const TeamMember& member : team.members) {
     if (!member.is_ready) continue;
-    addresses.push_back(member.node.address.to_string());
     const NodeRecord* record = registry.find_node(member.node.id);
-    if (record == nullptr || (!registry.is_alive(*record) && !registry.is_relayed(*record)))
-      continue;
-    if (is_opening_storage(record->report)) {
+    if (record == nullptr || (!registry.is_alive(*record) && !registry.is_relayed(*record))) {
+      addresses.push_back(member.node.address.to_string());
+    } else if (is_opening_storage(record->report)) {
       opening_member = &record->report;
-    } else if (knows_committed_version(record->report)) {
+    } else if (can_report_version(record->report)) {
       return {};
     }
   }
-  if (addresses.empty()) return {};
+  if (addresses.empty() && opening_member == nullptr) return {};
   return make_error(
       ErrorCode::unavailable, "a member of team {}, because all logs of a group have restarted: {}",
       team.id,
