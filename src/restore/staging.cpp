@@ -53,15 +53,17 @@ class StagingJob {
   bool is_resumable() const { return !source_.fingerprint.empty(); }
 
   // Another cluster may have committed far beyond the restored version. A subscriber's position of
-  // that history must precede the start of the new feed.
+  // that history must precede the start of the new feed. The random part separates the clusters
+  // that restore the same backup.
   Version choose_min_version() const {
     constexpr Version kFeedVersionGap = Version{1} << 42;
     const auto has_feeds = [](const RestoredTenant& tenant) { return !tenant.feeds.empty(); };
     const bool needs_gap =
         source_.is_from_other_cluster && std::ranges::any_of(publication_.tenants, has_feeds);
-    return needs_gap && progress_.version < kMaxRestoredVersion - kFeedVersionGap
-               ? progress_.version + kFeedVersionGap
-               : progress_.version;
+    if (!needs_gap || progress_.version >= kMaxRestoredVersion - 2 * kFeedVersionGap)
+      return progress_.version;
+    return progress_.version +
+           database_.get_runtime().get_random().draw_between(kFeedVersionGap, 2 * kFeedVersionGap);
   }
 
   Tenant open_staging_tenant(const backup::CatalogTenant& tenant) {

@@ -84,16 +84,22 @@ TEST_F(FeedAfterRestore, APositionOfTheSourceFailsInAnotherCluster) {
   const backup::StoreAccess store{{"file:///export"}};
   ASSERT_EQ(run_to_outcome(export_tenant(database_, "default", store, progress_)), "ok");
   world_.run_for(60s);
-  const Version lost_version = set_key("c/a", "lost");
-
-  SimulatedCluster target(2);
-  target.get_world().get_object_store("file:///export")->get_objects() =
-      world_.get_object_store("file:///export")->get_objects();
-  Database& database = target.get_database();
-  ASSERT_EQ(describe(target.run(import_tenant(database, store, "import", {}, progress_))), "ok");
-  ASSERT_EQ(describe(target.run(write_key(database, "import", "c/b", "new"))), "ok");
-  target.get_world().run_for(120s);
-  EXPECT_EQ(read_lines(target, "import", "config", make_begin_after(lost_version)), trimmed_);
+  std::vector<Bytes> lost_positions{make_begin_after(set_key("c/a", "lost"))};
+  // The second cluster runs for longer than the first, whose position is then lost too.
+  for (const int seed : {2, 3}) {
+    SimulatedCluster target(seed);
+    target.get_world().get_object_store("file:///export")->get_objects() =
+        world_.get_object_store("file:///export")->get_objects();
+    Database& database = target.get_database();
+    ASSERT_EQ(describe(target.run(import_tenant(database, store, "import", {}, progress_))), "ok");
+    target.get_world().run_for(seed * 60s);
+    ASSERT_EQ(describe(target.run(write_key(database, "import", "c/b", "new"))), "ok");
+    for (const Bytes& position : lost_positions)
+      EXPECT_EQ(read_lines(target, "import", "config", position), trimmed_);
+    const KeyRange positions{{}, Bytes(kPositionEnd)};
+    lost_positions.push_back(
+        read_page(target, "import", "config", positions)->changes.at(0).position);
+  }
 }
 
 TEST_F(FeedAfterRestore, APositionThatOldDisksHaveSkippedFails) {
