@@ -43,9 +43,9 @@ std::string format_loss(const LossReport& loss) {
         *loss.last_kept_version, describe_later_versions(loss));
     if (!loss.max_unpersisted_duration.has_value()) return text;
     return text + fmt::format(
-                      "  The storage nodes have restarted. Unless they got SIGTERM, their disks "
-                      "lack the commits of up to {:.0f} s before they stopped, or more if they "
-                      "lagged.\n",
+                      "  The storage nodes have restarted, and lack all commits since they "
+                      "stopped. After a crash or a power loss they also "
+                      "lack the commits of up to {:.0f} s before that, or more if they lagged.\n",
                       std::ceil(to_seconds(*loss.max_unpersisted_duration)));
   }
   for (const LostRows& rows : loss.parts) {
