@@ -65,3 +65,8 @@ Two ordinary seeds failed on a branch without 73332502 and 25d38dd0. Their trace
 |---|---|---|
 | 5135 | The first copy of a new team fails its verification, and the second `recover` lists its readable tenants. | The listing that 73332502 fixed |
 | 5967 | The only lost range left the copy's team at version 29496289, and began to return at 29616995. All four lost rows are later. | The false report that 25d38dd0 removed. The rows are lost, and listed, because logs continue only a copy of their own team. |
+
+Both seeds pass on the tree of d107780d, as do 150 seeds each of `lost-disks` and `disaster`. The draws have changed since, so that is no replay of their runs.
+
+Of 150 seeds of `restore`, two waited until the deadline. In one, the operator missed the advice `--without-logs`, which only the command's error had. It now follows that too.
+The other was [a bug](bugs/bug-restore-lacks-metadata-snapshot.md).

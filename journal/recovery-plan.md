@@ -68,7 +68,7 @@ The new disk writes changed the simulator's random draws, and `AnAddedMachineCan
 a team that is rebuilding. Two more tests depended on those draws. `ForcedChangeKeepsTheLaterStateBesideAWipedLog*` took its expected generation from a controller that had just
 been elected, and now takes it from the running cluster. `WaitsForARunningNodeThatHasSeenALaterState` matched one of two possible waits, and now matches the remedy of both.
 
-A loss in the fixture `RestoreWithWitness`, seen before 1496ccb9, did not recur in 21 orders and intervals of the nodes' starts (`StartOrderWithWitness`). Its cause is unknown.
+A loss in the fixture `RestoreWithWitness`, seen before 1496ccb9, did not recur in 21 orders and intervals of the nodes' starts (`StartOrderWithWitness`). Its cause is unknown. Later, the three tests of that fixture passed with each of the seeds 2 to 41.
 
 The scenario `restore` then lost rows in 5 of 400 seeds. A copy replayed a move away from its team, and the only snapshots of the destination preceded that move. All dropped rows ranked
 last, because a seed also drops outdated ones, so the plan chose the older copy. Rows that no salvage can have dropped now rank at the version before their move, and those seeds pass.

@@ -102,6 +102,28 @@ class StaggeredRestore : public ClusterFixture {
   std::vector<std::pair<Process*, DiskImage>> snapshots;
 };
 
+// No copy needs the retired generation, but the next one has yet to get a metadata snapshot.
+TEST_F(StaggeredRestore, MarkedRestoreReadsTheMetadataFromARetiredGeneration) {
+  call_on_event("recovery_completed", "", [this](Process& /*controller*/) {
+    for (Process* node : logs) snapshots.emplace_back(node, node->snapshot_disk());
+  });
+  retire_generation();
+  ASSERT_EQ(cluster->inspect().view->state.generations.size(), 1U);
+  for (Process* node : cluster->get_nodes()) node->crash();
+  for (const auto& [node, snapshot] : snapshots) node->restore_disk(snapshot);
+  for (Process* node : cluster->get_nodes()) {
+    ASSERT_TRUE(cluster->mark_restored(*node, /*restore_id=*/1).is_ok());
+    node->restart();
+  }
+  get_world().run_for(10s);
+  const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, false));
+  ASSERT_TRUE(plan.is_ok()) << plan.get_error().message;
+  ASSERT_EQ(plan->waiting_for, "");
+  ASSERT_TRUE(cluster->run(accept_plan(*cluster, *plan, plan->losses, false)).is_ok());
+  get_world().run_for(60s);
+  check_restored_cluster();
+}
+
 TEST_F(StaggeredRestore, ForcedRecoveryReadsTheRetiredGeneration) {
   take_early_snapshots({logs[2]});
   retire_generation();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/probe.h"
 #include "cluster/call_set.h"
 #include "cluster/disaster_recovery/retired_generations.h"
 #include "cluster/streams/stream_cursor.h"
@@ -81,6 +82,90 @@ Task<std::vector<Generation>> fetch_retired_generations(const ControllerContext&
   co_return retired;
 }
 
+// Returns whether the generations before the last one of `state` have a snapshot after `position`.
+Task<Result<bool>> find_metadata_snapshot(const ControllerContext& context, ClusterState state,
+                                          Version position) {
+  const Version end_version = state.generations.back().begin_version;
+  ViewHolder views;
+  views.update({.state = std::move(state)});
+  StreamCursor cursor(context.transport, views, kMetadataSnapshotStream, position,
+                      {.is_committed_only = true, .skips_trimmed_versions = true});
+  SnapshotAssembler assembler;
+  while (position < end_version) {
+    const std::optional<Result<CursorBatch>> next =
+        co_await run_with_timeout(cursor.read_next(), context.options.phase_timeout);
+    if (!next.has_value()) co_return make_missing_metadata_error(position);
+    CIRRUS_CO_RETURN_IF_ERROR(*next);
+    for (const StreamEntry& entry : (*next)->batch.entries) {
+      const Result<std::optional<Snapshot>> snapshot =
+          assembler.add_entry(entry.version, entry.payload);
+      if (snapshot.is_ok() && snapshot->has_value()) co_return true;
+      co_await wait_for_phase(TurnPhase::next_turn);
+    }
+    position = (*next)->batch.end_version;
+  }
+  co_return false;
+}
+
+// Returns false if the logs cannot tell. Requires: the last generation of `state` has ended.
+Task<bool> lacks_metadata_snapshot(const ControllerContext& context, ClusterState state) {
+  const LogFence fence(context, state.generations.back());
+  co_await fence.wait_for_replies();
+  const Result<RecoveryPoint> point = choose_readable_point(fence);
+  if (!point.is_ok()) co_return false;
+  // Only a successor makes the logs serve the versions that they do not know to be committed.
+  Generation successor = state.generations.back();
+  const Version end_version =
+      point->group_versions[successor.get_group_index(kMetadataSnapshotStream)];
+  if (end_version < successor.start_version) co_return false;
+  successor.begin_version = end_version;
+  state.generations.push_back(std::move(successor));
+  const Version position = state.generations.front().begin_version;
+  const Result<bool> has_snapshot =
+      co_await find_metadata_snapshot(context, std::move(state), position);
+  co_return has_snapshot.is_ok() && !*has_snapshot;
+}
+
+// Adds those of `retired` to `state` whose logs have versions after `position`.
+Task<Status> reinstate_after(const ControllerContext& context, std::vector<Generation> retired,
+                             Version position, ClusterState& state) {
+  std::vector<Generation>& generations = state.generations;
+  std::erase_if(retired, [&](const Generation& generation) {
+    return find_fork_version(state.history, generation) <= position;
+  });
+  std::deque<LogFence> fences;
+  for (const Generation& generation : retired) fences.emplace_back(context, generation);
+  for (const LogFence& fence : fences) co_await fence.wait_for_replies();
+  for (size_t index = 0; index < retired.size(); ++index) {
+    const Version end_version = generations.front().begin_version;
+    if (end_version <= position) break;
+    const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
+    CIRRUS_CO_RETURN_IF_ERROR(point);
+    if (std::ranges::max(point->group_versions) <= position) continue;
+    Generation& generation = retired[index];
+    const Version fork_version = find_fork_version(state.history, generation).value_or(0);
+    for (size_t group_index = 0; group_index < generation.log_groups.size(); ++group_index) {
+      const Version version = std::max(std::min(point->group_versions[group_index], fork_version),
+                                       generation.begin_version);
+      if (version < end_version) generation.log_groups[group_index].last_readable_version = version;
+    }
+    // The successor's logs may have trimmed their copy of the tail, so readers take it from these.
+    generations.front().begin_version =
+        std::max(end_version, std::min(std::ranges::min(point->group_versions), fork_version));
+    generations.insert(generations.begin(), std::move(generation));
+  }
+  co_return Status();
+}
+
+Task<Status> reinstate_for_copies(const ControllerContext& context, ClusterState& state) {
+  if (!may_need_retired_logs(context.registry, state)) co_return Status();
+  std::vector<Generation> retired = co_await fetch_retired_generations(context, state);
+  if (retired.empty()) co_return Status();
+  const Version position = co_await find_oldest_needed_version(context, state);
+  if (position == state.generations.front().begin_version) co_return Status();
+  co_return co_await reinstate_after(context, std::move(retired), position, state);
+}
+
 }  // namespace
 
 std::map<size_t, Version> find_applied_versions(const ControllerContext& context) {
@@ -117,35 +202,17 @@ void record_forced_versions(const RecoveryPoint& point, Generation& generation) 
 }
 
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state) {
-  std::vector<Generation>& generations = state.generations;
-  if (!may_need_retired_logs(context.registry, state)) co_return Status();
-  std::vector<Generation> retired = co_await fetch_retired_generations(context, state);
-  if (retired.empty()) co_return Status();
-  const Version position = co_await find_oldest_needed_version(context, state);
-  if (position == generations.front().begin_version) co_return Status();
-  std::erase_if(retired, [&](const Generation& generation) {
-    return find_fork_version(state.history, generation) <= position;
-  });
-  std::deque<LogFence> fences;
-  for (const Generation& generation : retired) fences.emplace_back(context, generation);
-  for (const LogFence& fence : fences) co_await fence.wait_for_replies();
-  for (size_t index = 0; index < retired.size(); ++index) {
-    const Version end_version = generations.front().begin_version;
-    if (end_version <= position) break;
-    const Result<RecoveryPoint> point = choose_readable_point(fences[index]);
-    CIRRUS_CO_RETURN_IF_ERROR(point);
-    if (std::ranges::max(point->group_versions) <= position) continue;
-    Generation& generation = retired[index];
-    const Version fork_version = find_fork_version(state.history, generation).value_or(0);
-    for (size_t group_index = 0; group_index < generation.log_groups.size(); ++group_index) {
-      const Version version = std::max(std::min(point->group_versions[group_index], fork_version),
-                                       generation.begin_version);
-      if (version < end_version) generation.log_groups[group_index].last_readable_version = version;
-    }
-    // The successor's logs may have trimmed their copy of the tail, so readers take it from these.
-    generations.front().begin_version =
-        std::max(end_version, std::min(std::ranges::min(point->group_versions), fork_version));
-    generations.insert(generations.begin(), std::move(generation));
+  Status status = co_await reinstate_for_copies(context, state);
+  if (!status.is_ok() || !state.history.lineage.has_pending_restore()) co_return status;
+  // The logs' snapshots may precede the metadata snapshot that has let the register retire others.
+  for (size_t count = 0; count != state.generations.size();) {
+    count = state.generations.size();
+    std::vector<Generation> retired = co_await fetch_retired_generations(context, state);
+    if (retired.empty() || !co_await lacks_metadata_snapshot(context, state)) break;
+    CIRRUS_PROBE("a restore reinstates a generation for its metadata");
+    status = co_await reinstate_after(context, std::move(retired),
+                                      state.generations.front().begin_version - 1, state);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
 }
@@ -193,28 +260,10 @@ Error make_missing_metadata_error(Version position) {
 Task<Status> avoid_metadata_reset(const ControllerContext& context, ClusterState& state) {
   Generation& generation = state.generations.back();
   if (!generation.resets_metadata) co_return Status();
-  ViewHolder views;
-  views.update({.state = state});
-  Version position = find_metadata_gap_end(state.generations);
-  StreamCursor cursor(context.transport, views, kMetadataSnapshotStream, position,
-                      {.is_committed_only = true, .skips_trimmed_versions = true});
-  SnapshotAssembler assembler;
-  while (position < generation.begin_version) {
-    const std::optional<Result<CursorBatch>> next =
-        co_await run_with_timeout(cursor.read_next(), context.options.phase_timeout);
-    if (!next.has_value()) co_return make_missing_metadata_error(position);
-    CIRRUS_CO_RETURN_IF_ERROR(*next);
-    for (const StreamEntry& entry : (*next)->batch.entries) {
-      const Result<std::optional<Snapshot>> snapshot =
-          assembler.add_entry(entry.version, entry.payload);
-      if (snapshot.is_ok() && snapshot->has_value()) {
-        generation.resets_metadata = false;
-        co_return Status();
-      }
-      co_await wait_for_phase(TurnPhase::next_turn);
-    }
-    position = (*next)->batch.end_version;
-  }
+  const Result<bool> has_snapshot =
+      co_await find_metadata_snapshot(context, state, find_metadata_gap_end(state.generations));
+  CIRRUS_CO_RETURN_IF_ERROR(has_snapshot);
+  generation.resets_metadata = !*has_snapshot;
   co_return Status();
 }
 

@@ -24,7 +24,7 @@ void record_forced_versions(const RecoveryPoint& point, Generation& generation);
 // A retirement rests on reports from storage, which a restore from snapshots may have undone. If
 // all copies of a team or a range precede the generations of `state`, prepends the retired ones
 // that a node's stored state describes and whose logs still exist, as far as those logs are
-// readable.
+// readable. A marked restore also does so if the logs of `state` have no metadata snapshot.
 Task<Status> reinstate_retired_generations(const ControllerContext& context, ClusterState& state);
 
 // Gives up the versions of all generations but the last that no running log supplies. A reader
