@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(CirrusKV VERSION 0.4.0 LANGUAGES C CXX)
+project(CirrusKV VERSION 0.5.0 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)

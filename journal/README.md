@@ -6,6 +6,9 @@ Each file records one design decision: the problem, the options with their measu
 ## Recovery and coordination
 
 - [Availability zones](availability-zones.md)
+- [Log groups in one availability zone](confined-log-groups.md)
+- [Limits of detecting a lost history](limits-of-lost-history.md)
+- [Limits of revocations](revocation-limits.md)
 - [Coordinators and the election](coordinators.md)
 - [Failure detection](failure-detection.md)
 - [Fencing disks, nodes and clients](fencing.md)
@@ -95,6 +98,9 @@ Each file records one design decision: the problem, the options with their measu
 ## Data services
 
 - [Backup and restore](backup.md)
+- [Keeping the listed windows true](backup-store-checks.md)
+- [The leases of restores](restore-leases.md)
+- [The cluster clock](cluster-clock.md)
 - [Change feeds](change-feeds.md)
 - [Expiry](expiry.md)
 - [Mapped range reads and `first_in_batch`](mapped-reads.md)

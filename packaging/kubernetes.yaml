@@ -82,7 +82,7 @@ items:
             initContainers:
               # The node rewrites its cluster file when the coordinators change.
               - name: copy-cluster-file
-                image: &image cirruskv:0.4.0
+                image: &image cirruskv:0.5.0
                 command: [cp, --no-clobber, --no-preserve=mode, /etc/cirruskv/cirruskv.cluster, /var/lib/cirruskv/]
                 volumeMounts: &mounts
                   - {name: data, mountPath: /var/lib/cirruskv}
