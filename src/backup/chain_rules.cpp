@@ -16,18 +16,41 @@ bool is_pass_complete(const Manifest& manifest, const RunningPass& pass) {
          manifest.time_samples.back().version == manifest.end_version;
 }
 
+// `previous` is in the chain's time, and `wall_time` is what the wall clocks showed at `sample`.
+void record_disputed_times(const TimeSample& sample, UnixTime wall_time, const TimeSample& previous,
+                           bool is_set_back, ChainState& state) {
+  // A step precedes its first sample by up to the first, and its acceptance by up to the second.
+  constexpr Duration kMaxDetectionDelay = 5s;
+  constexpr Duration kMaxAcceptanceDelay = 70s;
+  constexpr size_t kMaxSpanCount = 64;
+  std::vector<WallTimeSpan>& spans = state.disputed_times;
+  if (previous.disputed_wall_time.has_value() && !spans.empty() &&
+      spans.back().begin <= wall_time && wall_time <= spans.back().end + kMaxAcceptanceDelay) {
+    spans.back().end = std::max(spans.back().end, wall_time);
+  } else if (sample.disputed_wall_time.has_value()) {
+    const Duration gap = std::min(sample.time - previous.time, kMaxAcceptanceDelay);
+    spans.push_back({wall_time - gap - kMaxDetectionDelay, wall_time});
+  } else if (is_set_back) {
+    spans.push_back({wall_time - kMaxAcceptanceDelay, wall_time - 1us});
+  }
+  if (spans.size() > kMaxSpanCount) spans.erase(spans.begin());
+}
+
 // Converts `sample` from the cluster's time to the chain's, where it follows `previous`.
 TimeSample convert_sample(TimeSample sample, const TimeSample& previous, ChainState& state) {
-  constexpr Duration kMaxRegression = 250ms;
+  // A lesser one may only be the uncertainty of the previous sample.
+  constexpr Duration kMaxRegression = 2s;
   constexpr size_t kMaxWallOffsetCount = 64;
   const UnixTime min_time = previous.time + 1us;
-  if (!sample.is_estimated && min_time - (sample.time + state.time_shift) > kMaxRegression) {
-    state.time_shift = min_time - sample.time;
-  }
+  const UnixTime wall_time = sample.disputed_wall_time.value_or(sample.get_wall_time());
+  const bool is_set_back =
+      !sample.is_estimated && min_time - (sample.time + state.time_shift) > kMaxRegression;
+  if (is_set_back) state.time_shift = min_time - sample.time;
   sample.time += state.time_shift;
   sample.wall_offset -= state.time_shift;
   sample.uncertainty += std::max<Duration>(min_time - sample.time, 0s);
   sample.time = std::max(sample.time, min_time);
+  record_disputed_times(sample, wall_time, previous, is_set_back, state);
   if (sample.wall_offset != previous.wall_offset) {
     std::vector<Duration>& offsets = state.earlier_wall_offsets;
     std::erase(offsets, previous.wall_offset);

@@ -36,7 +36,10 @@ struct TimeSample {
   Duration wall_offset{};     // What the median wall clock showed, minus `time`.
   Duration uncertainty{};     // `time` may be late by this much.
   bool is_estimated = false;  // The time is good for an age, but cannot select a version.
-  CIRRUS_FIELDS((1, time), (2, version), (3, wall_offset), (4, uncertainty), (5, is_estimated));
+  // What the median wall clock showed, if that disagreed with the elapsed time.
+  std::optional<UnixTime> disputed_wall_time;
+  CIRRUS_FIELDS((1, time), (2, version), (3, wall_offset), (4, uncertainty), (5, is_estimated),
+                (6, disputed_wall_time));
 
   UnixTime get_wall_time() const { return time + wall_offset; }
 };
@@ -116,6 +119,12 @@ struct StreamLayout {
   CIRRUS_FIELDS((1, teams), (2, moving_ranges));
 };
 
+struct WallTimeSpan {
+  UnixTime begin{};
+  UnixTime end{};
+  CIRRUS_FIELDS((1, begin), (2, end));
+};
+
 // What each manifest passes on to the next.
 struct ChainState {
   std::vector<Window> windows;  // Oldest first.
@@ -130,13 +139,16 @@ struct ChainState {
   Duration time_shift{};
   // The last distinct values of TimeSample::wall_offset before the current one, oldest first.
   std::vector<Duration> earlier_wall_offsets;
+  // What the wall clocks showed during their last steps, until each ended or was accepted. An exact
+  // sample of an earlier setting may have the same time, so none of these selects a version.
+  std::vector<WallTimeSpan> disputed_times;
   std::vector<LostSpan> lost_spans;  // By their first sequence numbers.
   // Of the writer's BackupConfiguration; zero for an export, and in version 0.4.0.
   uint64_t run_id = 0;
   Duration retention{};
   CIRRUS_FIELDS((1, windows), (2, completed_pass), (3, running_pass), (4, bytes_since_pass),
                 (5, oldest_sequence), (6, announced_first_pass), (7, lost_spans), (8, run_id),
-                (9, retention), (80, time_shift), (81, earlier_wall_offsets));
+                (9, retention), (80, time_shift), (81, earlier_wall_offsets), (82, disputed_times));
 };
 
 // It has every committed mutation and change of tenants in (begin_version, end_version], once. The

@@ -85,6 +85,13 @@ Result<WindowVersion> find_version_at(const TimeMatch& match) {
 Task<Result<WindowVersion>> resolve_time(const Repository& repository, const Manifest& newest,
                                          UnixTime wall_time) {
   const std::vector<Window>& windows = newest.state.windows;
+  for (const auto& [begin, end] : newest.state.disputed_times) {
+    if (wall_time < begin || wall_time > end) continue;
+    co_return make_error(ErrorCode::not_restorable,
+                         "the coordinators' clocks showed {} to {} during a step, so those times "
+                         "identify no version; pass a time outside them, or use --version",
+                         format_time(begin), format_time(end));
+  }
   Result<std::optional<TimeMatch>> match =
       co_await match_time(repository, windows, wall_time, newest.time_samples.back().wall_offset);
   CIRRUS_CO_RETURN_IF_ERROR(match);
@@ -102,6 +109,14 @@ Task<Result<WindowVersion>> resolve_time(const Repository& repository, const Man
                        "and {}; use --version",
                        format_time(wall_time), matches.front().previous.version,
                        matches.back().previous.version);
+}
+
+// Returns how far the wall clocks were ahead of the cluster's time, or may prove to have been.
+Duration find_max_wall_offset(const Manifest& manifest) {
+  const TimeSample& sample = manifest.time_samples.back();
+  const UnixTime wall_time =
+      std::max(sample.get_wall_time(), sample.disputed_wall_time.value_or(0s));
+  return wall_time - (sample.time - manifest.state.time_shift);
 }
 
 void apply_change(const CatalogChange& change, std::map<TenantId, CatalogTenant>& tenants,
@@ -142,8 +157,9 @@ Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoin
   Result<Manifest> manifest = co_await repository.find_manifest(
       selection->window, [&](const Manifest& probed) { return probed.end_version >= version; });
   CIRRUS_CO_RETURN_IF_ERROR(manifest);
+  // A later forward step may have shown that the clocks were behind at `version`.
   const Duration wall_offset =
-      manifest->time_samples.back().wall_offset + manifest->state.time_shift;
+      std::max(find_max_wall_offset(*manifest), find_max_wall_offset(**newest));
   const SequenceNumber last_sequence = manifest->sequence;
   if (manifest->end_version > version) {
     // A pass that has completed with the manifest may have pages above `version`.

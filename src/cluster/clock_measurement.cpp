@@ -19,7 +19,7 @@ struct ClockBounds {
 ClockBounds list_bounds(const std::vector<ClockReading>& readings, const ClockState& state) {
   ClockBounds bounds;
   for (const ClockReading& reading : readings) {
-    bounds.wall.push_back(reading.get_wall_bounds(state));
+    if (reading.is_coordinator) bounds.wall.push_back(reading.get_wall_bounds(state));
     if (const auto elapsed = reading.find_elapsed_bounds(state)) bounds.elapsed.push_back(*elapsed);
   }
   return bounds;
@@ -91,7 +91,17 @@ std::optional<ClockMeasurement> combine_readings(const std::vector<ClockReading>
   if (!wall.has_value()) return std::nullopt;
   // A rebooted machine does not know the elapsed time, and so has no vote on it.
   const TimeBounds elapsed = bound_median(bounds.elapsed, bounds.elapsed.size()).value_or(*wall);
-  return ClockMeasurement{*wall, elapsed, state.wall_offset};
+  const auto is_silent = [&](const ClockAnchor& anchor) {
+    return std::ranges::count(readings, anchor.node, &ClockReading::node) == 0;
+  };
+  // Nodes of 0.4.0 never get an anchor, so their cluster must do without one.
+  const auto has_boot_clock = [](const ClockReading& reading) {
+    return reading.reply.machine_boot_id != 0;
+  };
+  const bool is_anchor_awaited = bounds.elapsed.empty() &&
+                                 std::ranges::any_of(state.anchors, is_silent) &&
+                                 std::ranges::all_of(readings, has_boot_clock);
+  return ClockMeasurement{*wall, elapsed, state.wall_offset, is_anchor_awaited};
 }
 
 Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
@@ -101,19 +111,27 @@ Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
   Condition answered;
   const Instant start_time = runtime.get_current_time();
   const Instant end_time = runtime.get_time() + kRequestTimeout;
-  std::list<std::pair<NodeId, rpc::Call<WallClockReply>>> calls;
-  for (const NodeInfo& node : coordinators) {
-    calls.emplace_back(node.id, transport.call({node.address, kBackupService}, WallClockRequest{}));
+  std::list<std::pair<ClockReading, rpc::Call<WallClockReply>>> calls;
+  const auto request_reading = [&](const ClockReading& reading) {
+    calls.emplace_back(reading,
+                       transport.call({reading.address, kBackupService}, WallClockRequest{}));
     calls.back().second.set_listener(answered);
+  };
+  for (const NodeInfo& node : coordinators) request_reading({node.id, node.address});
+  for (const ClockAnchor& anchor : state.anchors) {
+    if (std::ranges::count(coordinators, anchor.node, &NodeInfo::id) > 0) continue;
+    request_reading({anchor.node, anchor.address, /*is_coordinator=*/false});
   }
   std::vector<ClockReading> readings;
   while (true) {
     calls.remove_if([&](auto& entry) {
-      auto& [node, call] = entry;
+      auto& [reading, call] = entry;
       if (!call.is_ready()) return false;
       const Result<WallClockReply> reply = call.take_result();
-      if (reply.is_ok())
-        readings.push_back({node, *reply, runtime.get_current_time() - start_time});
+      if (!reply.is_ok()) return true;
+      reading.reply = *reply;
+      reading.round_trip = runtime.get_current_time() - start_time;
+      readings.push_back(reading);
       return true;
     });
     const Duration timeout = end_time - runtime.get_time();
@@ -124,6 +142,14 @@ Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
     }
     co_await answered.wait(timeout);
   }
+}
+
+Task<std::optional<ClockMeasurement>> measure_clocks(rpc::Transport& transport,
+                                                     std::shared_ptr<const ClusterView> view) {
+  const ClusterState& state = view->state;
+  const std::vector<ClockReading> readings =
+      co_await read_clocks(transport, state.coordinators, state.clock, ReadingScope::sufficient);
+  co_return combine_readings(readings, state.coordinators.size(), state.clock);
 }
 
 }  // namespace cirrus

@@ -18,6 +18,7 @@ namespace cirrus {
 struct TimeBounds {
   UnixTime earliest{};
   UnixTime latest{};
+  CIRRUS_FIELDS((1, earliest), (2, latest));
 
   Duration get_width() const { return latest - earliest; }
   // How far `other` lies after these bounds, or before them if negative; 0 if they overlap.
@@ -37,19 +38,26 @@ struct ClockMeasurement {
   TimeBounds wall;  // Without `wall_offset`.
   TimeBounds elapsed;
   Duration wall_offset{};
+  // Only nodes that have not answered may know the elapsed time. `elapsed` then repeats `wall`.
+  bool is_anchor_awaited = false;
+  CIRRUS_FIELDS((1, wall), (2, elapsed), (3, wall_offset), (4, is_anchor_awaited));
 
-  // False if the wall clocks that have not answered could change the median by over kMaxWidth.
-  bool is_certain() const { return wall.get_width() <= kMaxWidth; }
+  // False if the clocks that have not answered could change the time by over kMaxWidth.
+  bool is_certain() const { return !is_anchor_awaited && wall.get_width() <= kMaxWidth; }
   // How far the wall clocks are ahead of the elapsed time. Empty within kTolerance.
   std::optional<Duration> find_disagreement() const;
   // Deadlines begin at `latest`, and have passed at `earliest`. Requires: is_certain().
   TimeBounds get_bounds() const;
-  // The best estimate of a time that has passed, however uncertain the median is.
-  UnixTime estimate_time() const { return std::min(elapsed.earliest, wall.latest); }
+  // The best estimate of a time that has passed, however uncertain the median is; or else 0.
+  UnixTime estimate_time() const {
+    return is_anchor_awaited ? 0s : std::min(elapsed.earliest, wall.latest);
+  }
 };
 
 struct ClockReading {
   NodeId node = 0;
+  Address address;
+  bool is_coordinator = true;  // Of a former one, only the boot clock counts.
   WallClockReply reply;
   Duration round_trip{};
 
@@ -71,5 +79,21 @@ enum class ReadingScope : uint8_t {
 Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
                                             std::vector<NodeInfo> coordinators, ClockState state,
                                             ReadingScope scope);
+
+// Measures the time of the call. Empty unless a majority of the coordinators of `view` answers.
+Task<std::optional<ClockMeasurement>> measure_clocks(rpc::Transport& transport,
+                                                     std::shared_ptr<const ClusterView> view);
+
+struct MeasureClocksReply {
+  ClockMeasurement measurement;
+  Duration duration{};  // From the time of the measurement to the reply.
+  CIRRUS_FIELDS((1, measurement), (2, duration));
+};
+
+// To kBackupService, from a node that cannot reach the coordinators. Fails with unavailable.
+struct MeasureClocksRequest {
+  static constexpr rpc::MessageSpec kSpec{"backup.measure_clocks"};
+  using Reply = MeasureClocksReply;
+};
 
 }  // namespace cirrus

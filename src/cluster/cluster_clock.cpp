@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
+#include "rpc/service_ids.h"
+
 namespace cirrus {
 namespace {
 
 constexpr Duration kComparisonInterval = 1s;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kPeerTimeout = 1500ms;
 constexpr Duration kMaxLocalSkew = 100ms;
 constexpr Duration kMaxComparisonAge = 5s;
 // Until this age, a comparison is kept in place of one that a slow reply has made wider.
@@ -72,7 +76,11 @@ Task<std::optional<TimeBounds>> ClusterClock::wait_for_time(Duration timeout) {
 void ClusterClock::record_comparison(const Comparison& comparison) {
   const ClockMeasurement& measurement = comparison.measurement;
   if (!measurement.is_certain()) {
-    if (!uncertain_comparison_.has_value()) {
+    if (!uncertain_comparison_.has_value() && measurement.is_anchor_awaited) {
+      context_.runtime.log(Severity::warning, "cluster_time_unknown",
+                           "the coordinators that answer are new or have rebooted; expiry waits "
+                           "for one that knows the elapsed time");
+    } else if (!uncertain_comparison_.has_value()) {
       context_.runtime.log(Severity::warning, "cluster_time_unknown",
                            "the coordinators that answer leave {:.3f} s of uncertainty about the "
                            "time; expiry waits until a majority of their clocks agrees",
@@ -92,18 +100,39 @@ void ClusterClock::record_comparison(const Comparison& comparison) {
   if (!is_previous_better) certain_comparison_ = comparison;
 }
 
+// The transaction roles must reach the sequencer, and the controller must reach the coordinators.
+Task<std::optional<ClockMeasurement>> ClusterClock::request_measurement() {
+  const ClusterView& view = *context_.views.get();
+  const Address& peer = failed_request_count_ % 2 == 0
+                            ? view.transaction_roles.sequencer.node.address
+                            : view.controller;
+  const Instant start_time = context_.runtime.get_current_time();
+  auto call = context_.transport.call({peer, kBackupService}, MeasureClocksRequest{});
+  Result<MeasureClocksReply> reply = co_await call.get_result(kPeerTimeout);
+  if (!reply.is_ok()) {
+    ++failed_request_count_;
+    co_return std::nullopt;
+  }
+  CIRRUS_PROBE("a node takes the cluster's time from a peer");
+  const Duration round_trip = context_.runtime.get_current_time() - start_time;
+  const Duration max_delay = std::max<Duration>(round_trip - reply->duration, 0s);
+  reply->measurement.wall.earliest -= max_delay;
+  reply->measurement.elapsed.earliest -= max_delay;
+  co_return reply->measurement;
+}
+
 Task<> ClusterClock::compare_clocks_while_used() {
   while (true) {
     while (!is_used_) co_await used_.wait();
     while (context_.views.get() == nullptr) co_await context_.views.wait_for_change();
     is_used_ = false;
-    const std::shared_ptr<const ClusterView> view = context_.views.get();
-    const ClusterState& state = view->state;
-    const LocalTime start_time = read_local_time();
-    const std::vector<ClockReading> readings = co_await read_clocks(
-        context_.transport, state.coordinators, state.clock, ReadingScope::sufficient);
-    const std::optional<ClockMeasurement> measurement =
-        combine_readings(readings, state.coordinators.size(), state.clock);
+    LocalTime start_time = read_local_time();
+    std::optional<ClockMeasurement> measurement =
+        co_await measure_clocks(context_.transport, context_.views.get());
+    if (!measurement.has_value()) {
+      start_time = read_local_time();
+      measurement = co_await request_measurement();
+    }
     if (measurement.has_value()) record_comparison({*measurement, start_time});
     compared_.notify_all();
     co_await sleep_for(kRetryDelay);

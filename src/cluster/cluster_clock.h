@@ -46,11 +46,14 @@ class ClusterClock {
   static std::optional<ClockMeasurement> extrapolate(const std::optional<Comparison>& comparison,
                                                      LocalTime now);
   void record_comparison(const Comparison& comparison);
+  // Lets a peer measure the time of the call.
+  Task<std::optional<ClockMeasurement>> request_measurement();
   Task<> compare_clocks_while_used();
 
   RoleContext context_;
   std::optional<Comparison> certain_comparison_;
   std::optional<Comparison> uncertain_comparison_;
+  uint64_t failed_request_count_ = 0;
   bool is_used_ = false;  // Since the last comparison began.
   Condition used_;
   Condition outdated_;

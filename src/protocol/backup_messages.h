@@ -63,14 +63,29 @@ struct BackupStatus {
   std::vector<RestoreId> restores;  // Those that can be continued.
   std::optional<Duration> wall_offset;  // See ClockState. Absent from version 0.4.0.
   std::optional<Lineage> lineage;       // Absent from version 0.4.0.
+  // On request: how far the wall clocks are ahead of `wall_offset`, until the cluster accepts that.
+  Duration clock_disagreement{};
   CIRRUS_FIELDS((1, configuration), (2, progress), (3, committed_version), (4, instance_id),
-                (5, configuration_version), (6, restores), (7, lineage), (80, wall_offset));
+                (5, configuration_version), (6, restores), (7, lineage), (80, wall_offset),
+                (81, clock_disagreement));
+
+  // The step may end or last, so these bound what converts the cluster's time to the wall clocks'.
+  Duration get_min_wall_offset() const {
+    return std::max<Duration>(wall_offset.value_or(0s) + std::min<Duration>(clock_disagreement, 0s),
+                              0s);
+  }
+  Duration get_max_wall_offset() const {
+    return wall_offset.value_or(0s) + std::max<Duration>(clock_disagreement, 0s);
+  }
 };
 
 struct BackupStatusRequest {
   static constexpr rpc::MessageSpec kSpec{"distributor.get_backup_status",
                                           rpc::Access::administrator};
   using Reply = BackupStatus;
+
+  bool should_measure_clocks = false;
+  CIRRUS_FIELDS((1, should_measure_clocks));
 };
 
 // The distributor passes `request` to the controller, which a client does not know.

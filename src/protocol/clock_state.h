@@ -15,7 +15,8 @@ struct ClockAnchor {
   NodeId node = 0;
   uint64_t machine_boot_id = 0;
   UnixTime boot_time{};
-  CIRRUS_STORED_FIELDS((1, node), (2, machine_boot_id), (3, boot_time));
+  Address address;
+  CIRRUS_STORED_FIELDS((1, node), (2, machine_boot_id), (3, boot_time), (4, address));
 
   friend bool operator==(const ClockAnchor&, const ClockAnchor&) = default;
 };
@@ -24,7 +25,8 @@ struct ClockState {
   // The median wall clock minus the cluster's time: the lasting forward steps of that clock, less
   // the later backward ones. It is not negative.
   Duration wall_offset{};
-  std::vector<ClockAnchor> anchors;  // At most one for each coordinator.
+  // At most one for each coordinator. A former one keeps its own until most successors have one.
+  std::vector<ClockAnchor> anchors;
   CIRRUS_STORED_FIELDS((1, wall_offset), (2, anchors));
 
   friend bool operator==(const ClockState&, const ClockState&) = default;

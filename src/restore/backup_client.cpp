@@ -17,8 +17,8 @@ Task<Result<typename Request::Reply>> BackupClient::call_distributor(Request req
   return context.call_and_confirm_history(context.distributor, std::move(request));
 }
 
-Task<Result<BackupStatus>> BackupClient::get_status() {
-  return call_distributor(BackupStatusRequest{});
+Task<Result<BackupStatus>> BackupClient::get_status(BackupStatusRequest request) {
+  return call_distributor(request);
 }
 
 Task<Result<TenantSample>> BackupClient::sample_tenant(SampleTenantRequest request) {

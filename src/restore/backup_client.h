@@ -19,7 +19,7 @@ class BackupClient {
  public:
   explicit BackupClient(Database& database) : database_(database) {}
 
-  Task<Result<BackupStatus>> get_status();
+  Task<Result<BackupStatus>> get_status(BackupStatusRequest request = {});
 
   // Returns the status once the moment of the call is restorable, or after `timeout`. It does not
   // wait for a suspended backup.

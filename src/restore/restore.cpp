@@ -105,10 +105,10 @@ Task<Result<restore::TenantSource>> make_source(const backup::Repository& reposi
       }};
   if (!request.tenant_name.has_value())
     source.replacement = {.default_quota = catalog->default_quota};
-  // Two clusters share only the time of the wall clocks.
+  // Two clusters share only the time of the wall clocks. In doubt, a deadline is late.
   source.is_from_other_cluster = repository.get_identity().owner.instance_id != cluster.instance_id;
   if (source.is_from_other_cluster) {
-    source.deadline_shift = plan->wall_offset - cluster.wall_offset.value_or(0s);
+    source.deadline_shift = plan->wall_offset - cluster.get_min_wall_offset();
   }
   if (!ids.empty()) {
     source.fingerprint = serialize(RestoreFingerprint{
@@ -123,7 +123,8 @@ Task<Result<restore::TenantSource>> make_source(const backup::Repository& reposi
 Task<Status> run_restore(Database& database, RestoreRequest request, bool is_import,
                          RestoreProgress& progress) {
   if (request.new_name.has_value()) CIRRUS_CO_RETURN_IF_ERROR(check_tenant_name(*request.new_name));
-  const Result<BackupStatus> cluster = co_await BackupClient(database).get_status();
+  const Result<BackupStatus> cluster =
+      co_await BackupClient(database).get_status({.should_measure_clocks = true});
   CIRRUS_CO_RETURN_IF_ERROR(cluster);
   Result<TenantId> default_tenant = TenantId{0};
   if (!is_import && !request.tenant_name.has_value()) {

@@ -109,7 +109,7 @@ Task<Status> export_tenant(Database& database, Bytes name, backup::StoreAccess s
   BackupClient client(database);
   const Result<TenantInfo> tenant = co_await client.find_tenant(std::move(name));
   CIRRUS_CO_RETURN_IF_ERROR(tenant);
-  const Result<BackupStatus> cluster = co_await client.get_status();
+  const Result<BackupStatus> cluster = co_await client.get_status({.should_measure_clocks = true});
   CIRRUS_CO_RETURN_IF_ERROR(cluster);
   if (database.get_options().transport.tls != nullptr) {
     CIRRUS_CO_RETURN_IF_ERROR(check_store_confidentiality(store.location, !store.user_key.empty()));
@@ -118,8 +118,7 @@ Task<Status> export_tenant(Database& database, Bytes name, backup::StoreAccess s
       database.get_runtime(), std::move(store), {cluster->instance_id, tenant->id});
   CIRRUS_CO_RETURN_IF_ERROR(repository);
   co_return co_await repeat_after_gaps([&] {
-    return write_export(database, *repository, *tenant, cluster->wall_offset.value_or(0s),
-                        progress);
+    return write_export(database, *repository, *tenant, cluster->get_max_wall_offset(), progress);
   });
 }
 

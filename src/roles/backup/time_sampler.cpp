@@ -13,10 +13,14 @@ constexpr size_t kMaxSampleCount = 100'000;
 TimeSample convert_measurement(const ClockMeasurement& measurement) {
   const bool is_exact = measurement.is_certain() && !measurement.find_disagreement().has_value();
   const UnixTime time = is_exact ? measurement.wall.latest : measurement.estimate_time();
-  return {.time = ceil<std::chrono::microseconds>(time),
-          .wall_offset = ceil<std::chrono::microseconds>(measurement.wall_offset),
-          .uncertainty = is_exact ? measurement.wall.get_width() : 0s,
-          .is_estimated = !is_exact};
+  return {
+      .time = ceil<std::chrono::microseconds>(time),
+      .wall_offset = ceil<std::chrono::microseconds>(measurement.wall_offset),
+      .uncertainty = is_exact ? measurement.wall.get_width() : 0s,
+      .is_estimated = !is_exact,
+      .disputed_wall_time = measurement.is_certain() && !is_exact
+                                ? std::optional(measurement.wall.latest + measurement.wall_offset)
+                                : std::nullopt};
 }
 
 }  // namespace

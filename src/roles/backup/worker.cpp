@@ -23,6 +23,18 @@ void Worker::add_handlers(rpc::Service& service) {
   service.add_handler(this, &Worker::handle_copy_mutations);
   service.add_handler(this, &Worker::handle_copy_pages);
   service.add_handler(this, &Worker::handle_read_wall_clock);
+  service.add_handler(this, &Worker::handle_measure_clocks);
+}
+
+Task<Result<MeasureClocksReply>> Worker::handle_measure_clocks(MeasureClocksRequest /*request*/) {
+  if (context_.views.get() == nullptr) co_return Error{ErrorCode::unavailable, "no view is known"};
+  const Instant start_time = context_.runtime.get_current_time();
+  const std::optional<ClockMeasurement> measurement =
+      co_await measure_clocks(context_.transport, context_.views.get());
+  if (!measurement.has_value()) {
+    co_return Error{ErrorCode::unavailable, "no majority of the coordinators answers"};
+  }
+  co_return MeasureClocksReply{*measurement, context_.runtime.get_current_time() - start_time};
 }
 
 Result<WallClockReply> Worker::handle_read_wall_clock(const WallClockRequest& /*request*/) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "backup/repository.h"
+#include "cluster/clock_measurement.h"
 #include "cluster/role.h"
 #include "roles/backup/backup_options.h"
 #include "roles/backup/object_size_limit.h"
@@ -28,6 +29,7 @@ class Worker {
   Task<Result<CopyMutationsReply>> handle_copy_mutations(CopyMutationsRequest request);
   Task<Result<PageObject>> handle_copy_pages(CopyPagesRequest request);
   Result<WallClockReply> handle_read_wall_clock(const WallClockRequest& request);
+  Task<Result<MeasureClocksReply>> handle_measure_clocks(MeasureClocksRequest request);
 
   // Waits for `permit`, and checks that this node sees the store of `destination`.
   Task<Result<Repository>> begin_task(Semaphore::Permit& permit, BackupDestination destination);

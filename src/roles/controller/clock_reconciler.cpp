@@ -12,7 +12,8 @@ constexpr Duration kMaxAnchorError = 100ms;
 
 // Returns the cluster's time at the measurement, which must be certain.
 TimeBounds select_time(const ClockMeasurement& measurement) {
-  const auto& [wall, elapsed, wall_offset] = measurement;
+  const TimeBounds& wall = measurement.wall;
+  const TimeBounds& elapsed = measurement.elapsed;
   if (!measurement.find_disagreement().has_value()) return wall;
   if (elapsed.get_width() <= ClockMeasurement::kTolerance) return elapsed;
   const UnixTime time = std::clamp(wall.latest, elapsed.earliest, elapsed.latest);
@@ -37,13 +38,30 @@ void update_anchors(const std::vector<ClockReading>& readings, const TimeBounds&
     const std::optional<TimeBounds> elapsed = reading.find_elapsed_bounds(state);
     const bool is_correct =
         elapsed.has_value() && abs(time.get_distance_to(*elapsed)) <= ClockMeasurement::kTolerance;
-    if (is_correct || reading.reply.machine_boot_id == 0) continue;
+    if (is_correct) {
+      std::ranges::find(state.anchors, reading.node, &ClockAnchor::node)->address = reading.address;
+    }
+    if (is_correct || !reading.is_coordinator || reading.reply.machine_boot_id == 0) continue;
     const std::optional<UnixTime> boot_time = find_boot_time(reading, state, time);
     if (!boot_time.has_value()) continue;
     std::erase_if(state.anchors,
                   [&](const ClockAnchor& anchor) { return anchor.node == reading.node; });
-    state.anchors.push_back({reading.node, reading.reply.machine_boot_id, *boot_time});
+    state.anchors.push_back(
+        {reading.node, reading.reply.machine_boot_id, *boot_time, reading.address});
   }
+}
+
+// Waits until most coordinators have an anchor, or are nodes of 0.4.0, which never get one.
+void remove_former_anchors(const std::vector<ClockReading>& readings,
+                           const std::vector<NodeInfo>& coordinators, ClockState& state) {
+  const size_t anchored_count = std::ranges::count_if(readings, [&](const ClockReading& reading) {
+    return reading.is_coordinator &&
+           (reading.reply.machine_boot_id == 0 || reading.find_elapsed_bounds(state).has_value());
+  });
+  if (anchored_count < get_majority_size(coordinators.size())) return;
+  std::erase_if(state.anchors, [&](const ClockAnchor& anchor) {
+    return !contains_node(coordinators, anchor.node);
+  });
 }
 
 // After a forward step the cluster's time continues, so that no key expires early. A backward step
@@ -88,15 +106,19 @@ Task<> ClockReconciler::reconcile_periodically() {
     const ClockState base = cluster.clock;
     const std::vector<ClockReading> readings =
         co_await read_clocks(context_.transport, coordinators, base, ReadingScope::all);
-    const std::optional<ClockMeasurement> measurement =
+    std::optional<ClockMeasurement> measurement =
         combine_readings(readings, coordinators.size(), base);
+    if (measurement.has_value() && !measurement->is_anchor_awaited) {
+      awaiting_comparison_count_ = 0;
+    } else if (measurement.has_value()) {
+      CIRRUS_PROBE("only silent nodes may know the elapsed time");
+      measurement->is_anchor_awaited = ++awaiting_comparison_count_ < kMaxAwaitingComparisonCount;
+    }
     if (measurement.has_value() && measurement->is_certain()) {
       ClockState state = base;
-      std::erase_if(state.anchors, [&](const ClockAnchor& anchor) {
-        return !contains_node(coordinators, anchor.node);
-      });
       const TimeBounds time = select_time(*measurement);
       update_anchors(readings, time, state);
+      remove_former_anchors(readings, coordinators, state);
       if (track_disagreement(*measurement)) {
         const Duration step = get_midpoint(measurement->wall) - get_midpoint(time);
         context_.runtime.log(Severity::warning, "clock_step_accepted",

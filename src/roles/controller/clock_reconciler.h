@@ -14,6 +14,8 @@ class ClockReconciler {
   // A disagreement is accepted after this many comparisons, which are a second apart. They are
   // counted instead of timed, because the controller's own clock may be the wrong one.
   static constexpr int kLastingComparisonCount = 60;
+  // After this many without the answer of an anchored node, the wall clocks give the time.
+  static constexpr int kMaxAwaitingComparisonCount = 30;
 
   explicit ClockReconciler(const ControllerContext& context);
 
@@ -28,6 +30,7 @@ class ClockReconciler {
   ControllerContext context_;
   std::optional<Duration> disagreement_;
   int comparison_count_ = 0;  // Of consecutive ones with `disagreement_`.
+  int awaiting_comparison_count_ = 0;
   TaskGroup tasks_;
 };
 

@@ -1,5 +1,6 @@
 #include "roles/distributor/backup_service.h"
 
+#include "cluster/clock_measurement.h"
 #include "protocol/backup_protection.h"
 #include "roles/distributor/change_describer.h"
 #include "roles/distributor/id_allocation.h"
@@ -63,7 +64,10 @@ Task<Result<rpc::Empty>> BackupService::commit_edit(Edit edit) {
   co_return rpc::Empty{};
 }
 
-Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest /*request*/) {
+Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest request) {
+  std::optional<ClockMeasurement> clocks;
+  if (request.should_measure_clocks)
+    clocks = co_await measure_clocks(context_.transport, context_.views.get());
   const Version read_version = co_await editor_.synchronize();
   const ClusterState& state = context_.views.get()->state;
   BackupStatus status{.configuration = state.configuration.backup,
@@ -72,6 +76,10 @@ Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest 
                       .configuration_version = state.configuration.version,
                       .restores = list_restores(context_.metadata.get_metadata()),
                       .wall_offset = state.clock.wall_offset};
+  if (clocks.has_value()) {
+    status.wall_offset = clocks->wall_offset;
+    status.clock_disagreement = clocks->find_disagreement().value_or(0s);
+  }
   std::erase_if(status.restores, [&](RestoreId restore) {
     const IncarnationId incarnation = state.history.lineage.get_id();
     return !check_restore_continues(context_.metadata.get_metadata(), restore, incarnation).is_ok();

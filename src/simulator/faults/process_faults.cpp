@@ -82,19 +82,42 @@ bool advance_clock(FaultContext& context, Process& target) {
   return true;
 }
 
+size_t count_anchored_coordinators(FaultContext& context, const ClusterState& state) {
+  return std::ranges::count_if(state.coordinators, [&](const NodeInfo& node) {
+    const auto anchor = std::ranges::find(state.clock.anchors, node.id, &ClockAnchor::node);
+    const Runtime& runtime = context.cluster.get_process(node.address).get_runtime();
+    return anchor != state.clock.anchors.end() &&
+           anchor->machine_boot_id == runtime.read_boot_clock().machine_boot_id;
+  });
+}
+
+// Once all coordinators have rebooted, a step cannot be told from an outage, so it ends then.
+void continue_step(FaultContext& context, std::shared_ptr<const ClusterState> state,
+                   ProcessList nodes, Duration end_time) {
+  constexpr Duration kCheckInterval = 2ms;
+  if (context.world.get_time() >= end_time || count_anchored_coordinators(context, *state) == 0) {
+    for (Process* node : nodes) node->set_wall_clock_error(0s);
+    return;
+  }
+  context.world.call_after(
+      kCheckInterval, [&context, state = std::move(state), nodes = std::move(nodes), end_time] {
+        continue_step(context, state, nodes, end_time);
+      });
+}
+
 // A shared time server gives all nodes a wrong time, for less long than a lasting step.
 bool step_wall_clocks(FaultContext& context, Process& /*target*/) {
   const std::optional<ClusterView>& view = context.snapshot.view;
-  if (!view.has_value() || view->state.clock.anchors.size() < view->state.coordinators.size()) {
+  if (!view.has_value() ||
+      count_anchored_coordinators(context, view->state) < view->state.coordinators.size()) {
     return false;
   }
   const Duration size = context.draw_duration() * 10'000;
   const Duration error = context.random.draw_boolean() ? size : -size;
   const Duration duration = std::min<Duration>(context.draw_duration(), 10s);
-  for (Process* node : context.get_nodes()) {
-    node->set_wall_clock_error(error);
-    context.end_fault_after(duration, [node] { node->set_wall_clock_error(0s); });
-  }
+  for (Process* node : context.get_nodes()) node->set_wall_clock_error(error);
+  continue_step(context, std::make_shared<const ClusterState>(view->state), context.get_nodes(),
+                context.world.get_time() + duration);
   return true;
 }
 

@@ -142,7 +142,6 @@ void Process::crash() {
 void Process::lose_power(std::optional<PowerLossModel> model) {
   if (!has_power_) return;
   has_power_ = false;
-  wall_clock_error_ = 0s;
   stop();
   if (!model.has_value()) model = PowerLossModel::draw(world_.get_random());
   device_.image.lose_power(*model, world_.get_random());

@@ -90,8 +90,9 @@ class Process {
   // From now on the clock gains this many microseconds a second; it may be negative.
   void set_clock_drift(int64_t parts_per_million);
   void advance_clock(Duration jump);
-  // A loss of power ends the error.
   void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
+  // Invalidates the anchor of the boot clock as a reboot does, but the process continues.
+  void advance_boot_count() { ++boot_count_; }
   void advance_boot_clock(Duration jump) { boot_time_ -= jump; }
 
   // Gives direct access to the files, the capacity, the slowdown and injected write errors.

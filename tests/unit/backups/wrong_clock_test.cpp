@@ -1,5 +1,7 @@
 // Wrong clocks neither shorten a backup, nor stop it, nor make a time select a wrong version.
 
+#include "backup/chain_rules.h"
+#include "restore/tenant_copy.h"
 #include "roles/controller/clock_reconciler.h"
 #include "unit/backups/backup_fixture.h"
 
@@ -100,6 +102,50 @@ TEST_F(BackupWithWrongClocks, TimesOnBothSidesOfLastingStepsAreRestorable) {
   for (const Moment& moment : moments) EXPECT_EQ(restore_moment(moment), "ok");
   EXPECT_LT(get_status().progress.lag, 3s);
   EXPECT_EQ(get_status().progress.windows.size(), 1);
+}
+
+TEST_F(BackupWithWrongClocks, ATimeAfterABackwardStepSelectsNoEarlierSetting) {
+  start_cluster();
+  start_backup();
+  run_for(25s);
+  set_wall_clock_errors(-20s);
+  const std::array moments{record_moment(), record_moment(), record_moment()};
+  for (const Duration delay : {Duration(), kAcceptanceDelay}) {
+    run_for(delay);
+    for (const Moment& moment : moments) EXPECT_EQ(restore_moment(moment), "not_restorable");
+  }
+  EXPECT_EQ(restore_moment(record_moment()), "ok");
+}
+
+TEST_F(BackupWithWrongClocks, AnImportDirectlyAfterACorrectionShortensNoDeadline) {
+  start_cluster();
+  Transaction transaction(get_database());
+  transaction.set_time_to_live(1h);
+  transaction.set("session", "");
+  ASSERT_TRUE(cluster->run(transaction.commit()).is_ok());
+  ASSERT_EQ(describe(cluster->run(export_tenant(get_database(), "default", store, progress))),
+            "ok");
+
+  SimulatedCluster target(2, make_cluster_options(3));
+  target.get_world().get_object_store(kUrl)->get_objects() = get_store().get_objects();
+  target.get_world().run_for(5s);
+  for (Process* node : target.get_nodes()) node->set_wall_clock_error(48h);
+  target.get_world().run_for(kAcceptanceDelay);
+  for (Process* node : target.get_nodes()) node->set_wall_clock_error(0s);
+  Database& database = target.get_database();
+  ASSERT_EQ(describe(target.run(import_tenant(database, store, "import", {}, progress))), "ok");
+  ASSERT_EQ(describe(target.run(BackupClient(database).resume_expiry("import"))), "ok");
+  target.get_world().run_for(kAcceptanceDelay);
+  EXPECT_TRUE(target.run(read_key(database, "import", "session"))->has_value());
+}
+
+TEST(ChainTime, AnUncertainSampleIsNoStepOfTheClocks) {
+  backup::Manifest manifest = backup::restart_chain(std::nullopt, 1000, {100s, 1}, {});
+  backup::add_time_sample(manifest, {.time = 101s, .version = 2, .uncertainty = 900ms});
+  backup::add_time_sample(manifest, {.time = 100s + 150ms, .version = 3});
+  backup::add_time_sample(manifest, {.time = 102s, .version = 4});
+  EXPECT_TRUE(manifest.state.earlier_wall_offsets.empty());
+  EXPECT_EQ(manifest.get_end_time(), 102s);
 }
 
 TEST_F(BackupWithWrongClocks, AnUncertainMedianRefusesATime) {

@@ -1,5 +1,7 @@
 // Steps of all coordinators' clocks expire no key early, and the cluster's time recovers from them.
 
+#include <ranges>
+
 #include "cluster/status/cluster_status.h"
 #include "restore/backup_client.h"
 #include "roles/controller/clock_reconciler.h"
@@ -89,6 +91,47 @@ TEST_F(ClockStep, TheElapsedTimeOutlastsElectionsRestartsAndReboots) {
   expect_unchanged_deadline();
 }
 
+TEST_F(ClockStep, TheElapsedTimeOutlastsAReplacementOfAllCoordinators) {
+  for (int count = 0; count < 5; ++count) cluster_.add_machine({kStatelessOnly});
+  world_.run_for(5s);
+  const ClusterView view = *cluster_.inspect().view;
+  ConfigureRequest request{.configuration_version = view.state.configuration.version};
+  for (const NodeInfo& node : view.state.coordinators) request.nodes_to_drain.push_back(node.id);
+  set_wall_clock_errors(kStep);
+  auto call = cluster_.get_transport().call({view.controller, kControllerService}, request);
+  ASSERT_EQ(run_to_outcome(make_task<Result<ClusterConfiguration>>(std::move(call))), "ok");
+  world_.run_for(10s);
+  const ClusterState state = cluster_.inspect().view->state;
+  for (const NodeId node : request.nodes_to_drain)
+    ASSERT_FALSE(contains_node(state.coordinators, node));
+  EXPECT_EQ(state.clock.anchors.size(), state.coordinators.size());
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, RebootedCoordinatorsWaitForOneThatKnowsTheElapsedTime) {
+  const ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  coordinators.back()->pause();
+  set_wall_clock_errors(kStep);
+  for (Process* node : coordinators | std::views::take(coordinators.size() - 1)) {
+    node->advance_boot_count();
+  }
+  world_.run_for(10s);
+  EXPECT_TRUE(has_key("distant"));
+  coordinators.back()->resume();
+  world_.run_for(5s);
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, RebootedCoordinatorsDoNotWaitForALostOneForGood) {
+  const ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  coordinators.back()->lose_power();
+  for (Process* node : coordinators) node->advance_boot_count();
+  world_.run_for(kAcceptanceDelay);
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+}
+
 TEST_F(ClockStep, ALastingForwardStepIsAcceptedAndALaterOutageCounts) {
   set_wall_clock_errors(kStep);
   world_.run_for(kAcceptanceDelay);
@@ -138,6 +181,21 @@ TEST_F(ClockStep, NoSingleBootClockHasAnEffect) {
       expect_punctual_expiry();
     }
   }
+  expect_unchanged_deadline();
+}
+
+using ClockOfIsolatedNodes = ClockStep;
+
+TEST_F(ClockOfIsolatedNodes, ItComesFromAPeer) {
+  const ClusterView view = *cluster_.inspect().view;
+  ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  std::erase_if(coordinators, [&](const Process* node) {
+    return node->get_address() == view.controller ||
+           node->get_address() == view.transaction_roles.sequencer.node.address;
+  });
+  ASSERT_GE(coordinators.size(), 3);
+  network_.partition(cluster_.find_roles(RoleKind::storage), coordinators);
+  world_.run_for(10s);
   expect_unchanged_deadline();
 }
 

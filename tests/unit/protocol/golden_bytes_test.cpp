@@ -11,6 +11,7 @@
 
 #include "backup/repository.h"
 #include "backup/tenant_copy_messages.h"
+#include "cluster/clock_measurement.h"
 #include "cluster/disaster_recovery/lost_coordinators.h"
 #include "node/node_identity.h"
 #include "protocol/backpressure_messages.h"
@@ -180,8 +181,8 @@ Samples make_samples() {
                RelayConfigurationRequest, BeginRestoreRequest, RenewRestoreRequest,
                PublishRestoreRequest, AbortRestoreRequest, ChangeTenantLockRequest,
                PurgeTenantsRequest, backup::CopyMutationsRequest, backup::CopyPagesRequest,
-               WallClockRequest, GetTimeToLiveRequest, EnableExpiryRequest, ResumeExpiryRequest,
-               backup::CopyTenantRequest>(samples);
+               WallClockRequest, MeasureClocksRequest, GetTimeToLiveRequest, EnableExpiryRequest,
+               ResumeExpiryRequest, backup::CopyTenantRequest>(samples);
   return samples;
 }
 
