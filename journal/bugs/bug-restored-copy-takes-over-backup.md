@@ -5,4 +5,4 @@
 - **Cause:** Any descendant incarnation could continue the chain, and no other one.
 - **Fix:** `check_chain_ownership()` suspends the backup after a marked restore. `backup start` watches the store for 20 s, and then permits one takeover of exactly the manifests that it has seen.
 - **Test:** `BackupOwnership.*` and `BackupOwnershipRule.*`.
-- **Cost:** A real restore of snapshots needs one more command. A copy that is started without `mark-restored` is not detected.
+- **Cost:** A real restore of snapshots needs one more command.

@@ -13,6 +13,14 @@ bool is_own_manifest(const Lineage& lineage, const Manifest& manifest) {
   return id == manifest.history.incarnation;
 }
 
+bool has_other_history(const History& history, const Manifest& manifest) {
+  const Version start_version = manifest.history.generation_start_version;
+  if (history.lacks_timeline(start_version)) return true;
+  const auto next =
+      std::ranges::upper_bound(history.timelines, start_version, {}, &Timeline::start_version);
+  return next != history.timelines.end() && manifest.end_version > next->fork_version;
+}
+
 Status check_chain_ownership(const Lineage& lineage, const BackupConfiguration& configuration,
                              const std::optional<Manifest>& newest) {
   if (configuration.restore_id.value_or(lineage.get_restore_id()) != lineage.get_restore_id()) {

@@ -54,15 +54,48 @@ Task<Error> Manager::run_session() {
     repository_ = *std::move(opened);
   }
   const Repository& repository = *repository_;
-  const Status status = co_await read_chain_end(repository);
+  Status status = co_await read_chain_end(repository);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   has_read_store_ = true;
+  status = co_await watch_other_history(repository);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   if (const Status ownership = context_.check_ownership(); !ownership.is_ok()) {
     co_await sleep_for(kSuspendedReadInterval);
     co_return ownership.get_error();
   }
   ChainWriter writer(context_, repository);
   co_return co_await writer.write_manifests();
+}
+
+// A copy of the disks without a mark looks like the cluster after a lossy recovery, except that the
+// original keeps writing. So a chain with other versions is continued only once it is silent.
+Task<Status> Manager::watch_other_history(const Repository& repository) {
+  constexpr int kSilentIntervalCount = 20;
+  // A replaced manager may still finish a manifest.
+  constexpr int kMaxAdvanceCount = 3;
+  const auto is_other_history = [this] {
+    const History& history = context_.role.views.get()->state.history;
+    // For any other manifest, `backup start` has watched the store.
+    return context_.manifest.has_value() && is_own_manifest(history.lineage, *context_.manifest) &&
+           has_other_history(history, *context_.manifest);
+  };
+  int silent_count = 0;
+  int advance_count = 0;
+  while (context_.check_ownership().is_ok() && is_other_history() &&
+         silent_sequence_ != context_.next_sequence) {
+    CIRRUS_PROBE("a backup manager waits for the silence of another history");
+    const SequenceNumber next_sequence = context_.next_sequence;
+    co_await sleep_for(context_.options.manifest_interval);
+    const Status status = co_await read_chain_end(repository);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    if (context_.next_sequence != next_sequence) {
+      silent_count = 0;
+      context_.has_seen_other_writer = ++advance_count > kMaxAdvanceCount && is_other_history();
+    } else if (++silent_count == kSilentIntervalCount) {
+      silent_sequence_ = next_sequence;
+    }
+  }
+  co_return Status();
 }
 
 Task<Status> Manager::read_chain_end(const Repository& repository) {

@@ -21,10 +21,13 @@ class Manager final : public Role {
   Task<> run_sessions();
   Task<Error> run_session();
   Task<Status> read_chain_end(const Repository& repository);
+  Task<Status> watch_other_history(const Repository& repository);
   void add_windows(BackupProgress& progress) const;
 
   ManagerContext context_;
   bool has_read_store_ = false;
+  std::optional<SequenceNumber>
+      silent_sequence_;  // No other history has written this manifest in time.
   std::optional<Repository> repository_;
   // These two outlast the failures of the writer, and begin again if the chain has changed.
   std::optional<Retention> retention_;

@@ -6,6 +6,16 @@
 
 namespace cirrus::backup {
 
+Status ManagerContext::check_ownership() const {
+  if (!has_seen_other_writer) {
+    return check_chain_ownership(role.views.get()->state.history.lineage, configuration, manifest);
+  }
+  return make_error(ErrorCode::wrong_cluster,
+                    "another copy of this cluster has been writing to the store; run `cirruskv "
+                    "backup start` with the same URL once that backup has stopped, or with another "
+                    "URL");
+}
+
 bool ManagerContext::can_continue_chain() const {
   if (!manifest.has_value() || manifest->sequence + 1 != next_sequence) return false;
   const uint64_t run_id = manifest->state.run_id;

@@ -29,6 +29,8 @@ struct ManagerContext {
   SequenceNumber next_sequence = 0;
   PendingChanges pending_changes;
   bool has_written_manifest = false;
+  // Set once this manager has seen another history extend the chain.
+  bool has_seen_other_writer = false;
   // When this manager started, or last wrote a manifest.
   Instant progress_time = role.runtime.get_time();
   // The last failure of each kind of work, until that succeeds again.
@@ -45,9 +47,7 @@ struct ManagerContext {
   TaskContext make_task_context() const { return {configuration.destination, next_sequence}; }
 
   // Fails unless this cluster may write to the store, and delete from it.
-  Status check_ownership() const {
-    return check_chain_ownership(role.views.get()->state.history.lineage, configuration, manifest);
-  }
+  Status check_ownership() const;
 
   // Whether the next manifest may continue the versions of `manifest`, if the logs have them.
   bool can_continue_chain() const;

@@ -99,6 +99,31 @@ TEST_F(BackupOwnership, AStartRefusesTheUrlOfAWriterThatStillRuns) {
   check_latest_state();
 }
 
+TEST_F(BackupOwnership, ACopyWithoutAMarkLeavesTheChainToTheOriginal) {
+  start_backup();
+  std::vector<std::map<std::string, Bytes>> stores_of_original;
+  for (int second = 0; second < 60; ++second, run_for(1s)) {
+    stores_of_original.push_back(get_store().get_objects());
+  }
+  const ProcessList nodes = cluster->get_nodes();
+  for (Process* node : nodes) node->crash();
+  run_for(1s);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index]->restore_disk(snapshots[index]);
+    nodes[index]->restart();
+  }
+  for (const std::map<std::string, Bytes>& objects : stores_of_original) {
+    get_store().get_objects() = objects;
+    run_for(1s);
+    ASSERT_TRUE(get_store().get_objects() == objects);
+  }
+  run_for(60s);
+  EXPECT_TRUE(get_store().get_objects() == stores_of_original.back());
+
+  Database& database = cluster->open_database(cluster->get_client());
+  EXPECT_TRUE(cluster->run(BackupClient(database).get_status())->progress.is_suspended);
+}
+
 TEST(BackupOwnershipRule, ATakeoverEndsOnceThePreviousWriterContinues) {
   Lineage original;
   original.begin_incarnation(1, IncarnationCause::creation);
