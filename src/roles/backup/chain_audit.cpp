@@ -27,8 +27,9 @@ ChainAudit::ChainAudit(ManagerContext& context, const Repository& repository)
 }
 
 Task<> ChainAudit::run_rounds(size_t max_manifest_count, Duration interval) {
-  while (true) {
-    co_await sleep_for(interval);
+  // A manager that moves often must audit too, so the first round does not wait for `interval`.
+  for (Duration delay = context_.options.manifest_interval;; delay = interval) {
+    co_await sleep_for(delay);
     if (!context_.manifest.has_value() || !context_.check_ownership().is_ok()) continue;
     // The writer reports the failures of the whole store.
     static_cast<void>(co_await check_oldest_manifests());

@@ -1,5 +1,6 @@
 #include "simulator/checks/backup_checker.h"
 
+#include "backup/lost_spans.h"
 #include "restore/restore.h"
 #include "runtime/combinators.h"
 #include "simulator/checks/copy_checks.h"
@@ -132,17 +133,34 @@ Task<> BackupChecker::lose_recent_objects() {
   if (data_objects.empty()) co_return;
   const std::string name = random_.draw_boolean() ? random_.draw_element(data_objects)->name
                                                   : backup::make_manifest_name(newest.sequence);
-  std::map<std::string, Bytes>& objects = world_.get_object_store(kUrl)->get_objects();
-  objects.erase(name);
-  // Another manifest of that number may have other versions.
-  const auto is_repaired = [&](const RestorableWindow& window) {
-    return window.earliest_version > newest.end_version ||
-           (objects.contains(name) && window.latest_version > newest.end_version);
-  };
-  do {
+  world_.get_object_store(kUrl)->get_objects().erase(name);
+  lost_objects_[name] = newest.sequence;
+  for (bool is_repaired = false; !is_repaired;) {
     co_await sleep_for(500ms);
+    // The status may omit a window only until its manager moves, so the store must omit it too.
+    const Result<backup::ChainEnd> current = co_await repository->find_chain_end();
     co_await refresh_status();
-  } while (!status_.progress.is_window_open || !is_repaired(status_.progress.windows.back()));
+    is_repaired = current.is_ok() && !needs_lost_object(current->manifest.value_or(newest).state) &&
+                  status_.progress.is_window_open &&
+                  status_.progress.windows.back().latest_version > newest.end_version;
+  }
+}
+
+// Another manifest may have taken the name of a lost one.
+bool BackupChecker::needs_lost_object(const backup::ChainState& state) const {
+  const std::vector<backup::Window> windows = list_restorable_windows(state);
+  for (const auto& [name, sequence] : lost_objects_) {
+    if (world_.get_object_store(kUrl)->get_objects().contains(name)) continue;
+    if (state.running_pass.has_value() && state.running_pass->first_sequence <= sequence)
+      return true;
+    for (const backup::Window& window : windows) {
+      if (window.first_pass.first_sequence <= sequence && sequence <= window.last_sequence)
+        return true;
+    }
+    // A state from before the lost manifest proves nothing, because a later one may still list it.
+    if (windows.empty() || windows.back().last_sequence < sequence) return true;
+  }
+  return false;
 }
 
 Task<> BackupChecker::start_backup() {

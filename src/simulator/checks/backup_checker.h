@@ -32,6 +32,7 @@ class BackupChecker {
   Task<> inject_store_faults();
   Task<> interrupt_store();
   Task<> lose_recent_objects();
+  bool needs_lost_object(const backup::ChainState& state) const;
   Task<> start_backup();
   Task<> refresh_status();
   Task<> restore_random_version(ModeledTenant& tenant);
@@ -47,6 +48,8 @@ class BackupChecker {
   BackupClient client_{database_};
   std::deque<ModeledTenant> tenants_;
   BackupStatus status_;
+  std::map<std::string, backup::SequenceNumber>
+      lost_objects_;  // With the manifest that needs each.
   uint64_t restore_count_ = 0;
   bool has_store_faults_ = false;
   bool is_stopping_ = false;
