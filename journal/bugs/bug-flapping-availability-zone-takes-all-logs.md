@@ -5,5 +5,5 @@
 - **Cause:** A log in the controller's own availability zone confirmed the silence of all other nodes, so the controller blamed those. Link faults outranked the spread.
 - **Fix:** Placement ranks a confined group last, and the recruiter needs the coordinators' evidence for one ([the design](../confined-log-groups.md)). A witness of silence in
   several availability zones must be outside the controller's.
-- **Tests:** `AvailabilityZoneLink.FlappingLeavesALogOutside`, `PlacementTest.NoLinkFaultPutsAllLogsIntoOneAvailabilityZone`, and the script `disturbed_availability_zone_loss` in seeds.
+- **Tests:** `WitnessLayout.FlappingLeavesALogOutside`, `PlacementTest.NoLinkFaultPutsAllLogsIntoOneAvailabilityZone`, and the script `disturbed_availability_zone_loss` in seeds.
 - **Cost:** A recovery that must confine a group first waits up to 400 ms for the coordinators' pings.

@@ -462,13 +462,15 @@ TEST_F(AvailabilityZones, RecruitIsRecordedWithItsCurrentLabels) {
   ProcessList candidates = list_members(name);
   std::erase(candidates, &lost_log);
   std::erase(candidates, &controller);
-  Process& other_log = find_role_outside(RoleKind::log, name);
-  get_network().delay_traffic(other_log, controller, 30ms);
   call_on_event("recovery_progress", "phase recruit: waiting for the recruits", [&](Process&) {
-    get_world().call_after(5ms, [&] {
+    for (const Process* node : get_other_nodes(list_members(name))) {
+      if (node != &controller) get_network().delay_traffic(controller, *node, 100ms);
+    }
+    get_world().call_after(20ms, [&] {
       for (Process* node : candidates) {
         cluster->set_availability_zone(std::stoul(cluster->get_machine(*node).zone.substr(1)),
                                        "new");
+        node->lose_power();
         node->restart();
       }
     });
