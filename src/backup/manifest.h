@@ -146,9 +146,11 @@ struct ChainState {
   // Of the writer's BackupConfiguration; zero for an export, and in version 0.4.0.
   uint64_t run_id = 0;
   Duration retention{};
+  uint64_t revocation_count = 0;  // See backup/revocation_objects.h.
   CIRRUS_FIELDS((1, windows), (2, completed_pass), (3, running_pass), (4, bytes_since_pass),
                 (5, oldest_sequence), (6, announced_first_pass), (7, lost_spans), (8, run_id),
-                (9, retention), (80, time_shift), (81, earlier_wall_offsets), (82, disputed_times));
+                (9, retention), (90, revocation_count), (80, time_shift),
+                (81, earlier_wall_offsets), (82, disputed_times));
 };
 
 // It has every committed mutation and change of tenants in (begin_version, end_version], once. The

@@ -109,13 +109,14 @@ class Verification {
 
 Task<Status> verify_backup(const Repository& repository, VerificationReport& report,
                            std::function<void(const Error&)> report_problem) {
-  const Result<std::vector<uint64_t>> revoked_ids = co_await read_revocations(repository);
-  if (revoked_ids.has_error(ErrorCode::data_corrupt)) {
-    ++report.problem_count;
-    report_problem(revoked_ids.get_error());
-  } else {
-    CIRRUS_CO_RETURN_IF_ERROR(revoked_ids);
+  Result<StoredRevocations> revocations = co_await read_revocations(repository);
+  CIRRUS_CO_RETURN_IF_ERROR(revocations);
+  if (const Status status = revocations->check_completeness(); !status.is_ok()) {
+    revocations->errors.push_back(status.get_error());
   }
+  report.object_count += revocations->errors.size();
+  report.problem_count += revocations->errors.size();
+  for (const Error& error : revocations->errors) report_problem(error);
   const Result<ChainEnd> end = co_await repository.find_chain_end();
   CIRRUS_CO_RETURN_IF_ERROR(end);
   report.object_count += end->errors.size();

@@ -35,4 +35,15 @@ bool may_contain_key(std::string_view text) {
   return false;
 }
 
+std::string omit_pem_blocks(std::string message) {
+  constexpr std::string_view kDelimiter = "-----";
+  const size_t begin = message.find("-----BEGIN ");
+  if (begin == std::string::npos) return message;
+  const size_t last_block_end = message.rfind("-----END ");
+  const bool is_truncated =
+      last_block_end == std::string::npos || last_block_end < message.rfind("-----BEGIN ");
+  const size_t end = is_truncated ? message.size() : message.rfind(kDelimiter) + kDelimiter.size();
+  return message.replace(begin, end - begin, kOmittedSecret);
+}
+
 }  // namespace cirrus

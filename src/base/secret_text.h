@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 namespace cirrus {
@@ -10,5 +11,8 @@ inline constexpr std::string_view kOmittedSecret =
 
 // Whether `text` has a PEM marker, or what looks like a key in Base64 or in hexadecimal.
 bool may_contain_key(std::string_view text);
+
+// Replaces the PEM blocks in `message`, and all between them, with kOmittedSecret.
+std::string omit_pem_blocks(std::string message);
 
 }  // namespace cirrus

@@ -39,6 +39,16 @@ Task<> wait_until_available(ClusterSession& session, Duration timeout) {
   }
 }
 
+// The transport refuses a node whose credential is in the `.revoked` file.
+Task<Status> connect_to_nodes(ClusterSession& session, const std::vector<Address>& nodes) {
+  for (const Address& node : nodes) {
+    const Result<ListRevocationsReply> reply =
+        co_await session.transport.call({node, kRevocationService}, ListRevocationsRequest{});
+    CIRRUS_CO_RETURN_IF_ERROR(reply);
+  }
+  co_return Status();
+}
+
 // Succeeds without availability too, because the remaining nodes may be started later.
 Task<Status> create(ClusterSession& session, const CreateOptions& options) {
   const Duration timeout = from_seconds(options.timeout_seconds);
@@ -82,9 +92,13 @@ Task<Status> create_cluster_when_ready(ClusterSession& session, ClusterConfigura
   if (has_further_ids) configuration.revoked_credentials.resize(kMaxInitialRevocationCount);
   const CreateClusterRequest request{coordinators, std::move(configuration)};
   while (true) {
-    const Result<rpc::Empty> reply =
-        co_await session.transport.call({coordinators.front(), kCoordinatorService}, request);
-    const Status status = reply.to_status();
+    Status status;
+    if (!revoked_ids->empty()) status = co_await connect_to_nodes(session, coordinators);
+    if (status.is_ok()) {
+      const Result<rpc::Empty> reply =
+          co_await session.transport.call({coordinators.front(), kCoordinatorService}, request);
+      status = reply.to_status();
+    }
     if (status.is_ok() && has_further_ids) {
       // The nodes accept them once they have learned who the coordinators are.
       co_await sleep_for(kRevocationExchangeInterval);

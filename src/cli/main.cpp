@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <exception>
 
+#include "base/secret_text.h"
 #include "base/software_version.h"
 #include "cli/command.h"
 #include "cli/literal_arguments.h"
@@ -20,7 +21,8 @@ int report_result(const cirrus::Status& command_status) {
   int exit_status = EXIT_SUCCESS;
   for (const cirrus::Status& status : {command_status, cirrus::cli::flush_standard_output()}) {
     if (status.is_ok()) continue;
-    std::fputs(fmt::format("cirruskv: {}\n", status.get_error().to_string()).c_str(), stderr);
+    const std::string message = cirrus::omit_pem_blocks(status.get_error().to_string());
+    std::fputs(fmt::format("cirruskv: {}\n", message).c_str(), stderr);
     exit_status = EXIT_FAILURE;
   }
   return exit_status;

@@ -1,10 +1,12 @@
 #include "backup/revocation_objects.h"
 #include "backup/time_format.h"
 #include "cli/command.h"
+#include "cli/controller_call.h"
 #include "cli/database_session.h"
 #include "cli/known_revocations.h"
 #include "cli/name_option.h"
 #include "cli/progress_output.h"
+#include "cli/revocation_checks.h"
 #include "cli/store_options.h"
 #include "restore/backup_client.h"
 #include "restore/restore.h"
@@ -44,10 +46,22 @@ Task<Status> apply_revocations(ClusterSession& session, const backup::StoreAcces
   if (session.settings.transport.tls == nullptr) co_return Status();
   const auto repository = co_await backup::Repository::open_existing(session.runtime, store);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
-  Result<std::vector<uint64_t>> ids = co_await backup::read_revocations(*repository);
-  CIRRUS_CO_RETURN_IF_ERROR(ids);
-  co_return co_await apply_known_revocations(
-      session, session.discovery.get_cluster_file().coordinators, *std::move(ids));
+  Result<backup::StoredRevocations> revocations = co_await backup::read_revocations(*repository);
+  CIRRUS_CO_RETURN_IF_ERROR(revocations);
+  const Result<std::vector<uint64_t>> known_ids = list_known_revocations(session);
+  CIRRUS_CO_RETURN_IF_ERROR(known_ids);
+  revocations->ids.insert(known_ids->begin(), known_ids->end());
+  CIRRUS_CO_RETURN_IF_ERROR(revocations->check_completeness());
+  if (revocations->ids.empty()) co_return Status();
+  const Result<ListNodesReply> listing = co_await call_controller(session, ListNodesRequest{});
+  CIRRUS_CO_RETURN_IF_ERROR(listing);
+  for (const uint64_t id : revocations->ids) {
+    CIRRUS_CO_RETURN_IF_ERROR(
+        check_unused({id}, listing->nodes, /*should_ignore_silent_nodes=*/true));
+  }
+  co_return co_await apply_known_revocations(session,
+                                             session.discovery.get_cluster_file().coordinators,
+                                             {revocations->ids.begin(), revocations->ids.end()});
 }
 
 Task<Status> run_restore(ClusterSession& session, Database& database, RestoreRequest request) {

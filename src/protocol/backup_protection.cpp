@@ -42,7 +42,7 @@ Status check_store_confidentiality(const ObjectStoreLocation& location, bool is_
   }
   return make_error(ErrorCode::invalid_argument,
                     "the cluster has TLS, but the rows would reach {} in plaintext; set "
-                    "AWS_ENDPOINT_URL to an https:// address, or pass --key-file",
+                    "AWS_ENDPOINT_URL to an https:// address, or pass --key-file with a new URL",
                     location.url);
 }
 

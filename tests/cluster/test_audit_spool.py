@@ -1,6 +1,7 @@
 """No administrative change applies without its audit event, even while stderr is blocked."""
 
 import fcntl
+import json
 import os
 import subprocess
 
@@ -13,13 +14,14 @@ DELETION_EVENT = '"audit_request","message":"force deletion of tenant \'shop\''
 class SingleNode:
     """A cluster of one node with TLS, whose stderr is a full pipe at first."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, is_blocking):
         self.directory = directory
         self.address = f"127.0.0.1:{find_free_ports(1)}"
         self.spool_path = directory / "data" / "audit-spool"
         run_cirruskv("init", "--directory", directory, "--coordinators", self.address)
         self.read_descriptor, write_descriptor = os.pipe()
         os.write(write_descriptor, b"\n" * fcntl.fcntl(write_descriptor, fcntl.F_GETPIPE_SZ))
+        os.set_blocking(write_descriptor, is_blocking)
         self.start_process(write_descriptor)
         os.close(write_descriptor)
 
@@ -36,10 +38,10 @@ class SingleNode:
 
 
 @pytest.fixture
-def node(tmp_path, monkeypatch):
+def node(tmp_path, monkeypatch, request):
     monkeypatch.setenv("FDB_CLUSTER_FILE", str(tmp_path / "cirruskv.cluster"))
     monkeypatch.setenv("CIRRUSKV_CREDENTIAL", str(tmp_path / "administrator.pem"))
-    node = SingleNode(tmp_path)
+    node = SingleNode(tmp_path, is_blocking=getattr(request, "param", True))
     try:
         run_cirruskv("create", "--replicas", 1)
         run_cirruskv("tenant", "create", "shop")
@@ -49,6 +51,7 @@ def node(tmp_path, monkeypatch):
         os.close(node.read_descriptor)
 
 
+@pytest.mark.parametrize("node", [True, False], ids=["blocking", "nonblocking"], indirect=True)
 def test_events_reach_stderr_when_its_reader_resumes(node):
     # Their events exceed the queue in memory.
     for batch_index in range(2):
@@ -61,6 +64,7 @@ def test_events_reach_stderr_when_its_reader_resumes(node):
     try:
         wait_until(lambda: DELETION_EVENT in log_path.read_text(), "the deletion's event")
         wait_until(lambda: not node.spool_path.exists(), "the removal of the spool")
+        assert all(json.loads(line) for line in log_path.read_text().split("\n")[:-1] if line)
     finally:
         collector.kill()
         collector.wait()

@@ -49,6 +49,20 @@ def test_create_applies_the_revoked_file(cluster):
     check_leaked_credential_is_refused(cluster)
 
 
+def test_create_refuses_a_revoked_coordinator(cluster):
+    wipe_nodes(cluster)
+    credential_id = cluster.run("credential", "show", cluster.directory / "1.pem").stdout.split()[1]
+    (cluster.directory / "cirruskv.cluster.revoked").write_text(credential_id.rstrip(","))
+    cluster.start_nodes(*NODE_INDEXES)
+
+    def is_refused():
+        result = cluster.run("create", "--timeout", 2, check=False)
+        assert result.returncode == 1
+        return "no valid node credential" in result.stderr
+
+    wait_until(is_refused, "the refusal of the coordinator")
+
+
 def test_restore_applies_the_revocations_after_its_version(cluster):
     url = f"file://{cluster.directory}/backup"
     (cluster.directory / "backup").mkdir()

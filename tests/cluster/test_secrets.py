@@ -41,6 +41,7 @@ def test_error_omits_a_key_in_place_of_a_path(tmp_path):
         (key_line, (*status, f"--credential={pem}")),
         (key_line, (*status, "--credential", pem)),
         (key_line, (*status, pem)),
+        (key_line, ("status", f"--cluster-file={pem}")),
         (key_line, (*issue, f"--authority={pem}")),
         (key_line, ("credential", "show", "--", pem)),
         (encoded_pem[-100:], (*status, "--credential", encoded_pem)),

@@ -197,8 +197,10 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
     limits.row_limit -= held_keys.size();
   }
   KeyRange unscanned = needed;
-  // After a failure, the plain read below reports the error or replaces the claim.
-  static_cast<void>(co_await claim_or_wait(attempt, unscanned, limits, should_wait));
+  const Status claim = co_await claim_or_wait(attempt, unscanned, limits, should_wait);
+  // Without a claim a read-only consumer would never wait. After any other failure, the plain read
+  // below reports the error or replaces the claim.
+  if (claim.has_error(ErrorCode::permission_denied)) co_return claim.get_error();
   const KeyRange scanned = options.is_reverse ? KeyRange{unscanned.end, needed.end}
                                               : KeyRange{needed.begin, unscanned.begin};
   const std::vector<Bytes> keys = select_claimed_keys(claims, scanned, options, writes);

@@ -187,22 +187,24 @@ Task<Status> ChainWriter::write_catalog(Manifest& manifest) {
 }
 
 // The node's list is complete, whereas the view has only the latest revocations.
-Task<Status> ChainWriter::write_revocations() {
+Task<Status> ChainWriter::write_revocations(ChainState& state) {
   rpc::Transport& transport = context_.role.transport;
   if (transport.get_options().tls == nullptr) co_return Status();
-  const Result<ListRevocationsReply> list =
+  Result<ListRevocationsReply> list =
       co_await transport.call({context_.role.node.address, kRevocationService},
-                              ListRevocationsRequest{revocation_checksum_});
-  if (!list.is_ok() || !list->ids.has_value()) co_return list.to_status();
-  const Status status = co_await revocations_.write_ids(repository_, *list->ids);
-  if (status.is_ok()) revocation_checksum_ = compute_revocation_checksum(*list->ids);
-  co_return status;
+                              ListRevocationsRequest{compute_revocation_checksum(revoked_ids_)});
+  CIRRUS_CO_RETURN_IF_ERROR(list);
+  if (list->ids.has_value()) revoked_ids_ = *std::move(list->ids);
+  const Result<size_t> stored_count = co_await revocations_.write_ids(repository_, revoked_ids_);
+  CIRRUS_CO_RETURN_IF_ERROR(stored_count);
+  state.revocation_count = *stored_count;
+  co_return Status();
 }
 
 Task<Status> ChainWriter::commit_manifest(Manifest manifest) {
   CIRRUS_CO_RETURN_IF_ERROR(context_.check_ownership());
   CIRRUS_ASSERT(manifest.sequence == context_.next_sequence);
-  const Status revocation_status = co_await write_revocations();
+  const Status revocation_status = co_await write_revocations(manifest.state);
   CIRRUS_CO_RETURN_IF_ERROR(revocation_status);
   std::vector<LostSpan>& lost_spans = context_.pending_changes.lost_spans;
   const auto applied_span_count = std::ssize(lost_spans);

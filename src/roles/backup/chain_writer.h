@@ -29,7 +29,7 @@ class ChainWriter {
   Task<Status> copy_mutations(Manifest& manifest, std::vector<StreamAssignment> streams);
   Task<Result<CopyMutationsReply>> run_mutation_task(size_t index, CopyMutationsRequest request);
   Task<Status> write_catalog(Manifest& manifest);
-  Task<Status> write_revocations();
+  Task<Status> write_revocations(ChainState& state);
 
   const ClusterView& get_view() const { return *context_.role.views.get(); }
   // Fails if the cluster's history no longer continues the context's manifest.
@@ -45,7 +45,7 @@ class ChainWriter {
 
   std::optional<SnapshotCopier> copier_;
   RevocationWriter revocations_;
-  uint64_t revocation_checksum_ = 0;  // Of the node's list when the store last had all of it.
+  std::vector<uint64_t> revoked_ids_;  // The node's list.
 };
 
 }  // namespace cirrus::backup

@@ -1,6 +1,7 @@
 #include "runtime/real/standard_error.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -46,6 +47,11 @@ bool write_to_standard_error(std::string_view text) {
   pthread_sigmask(SIG_BLOCK, &pipe_signal, &previous_mask);
   while (!text.empty()) {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(write(STDERR_FILENO, text.data(), text.size()));
+    // Any process that shares the pipe can make it nonblocking.
+    if (byte_count < 0 && errno == EAGAIN) {
+      pollfd descriptor{.fd = STDERR_FILENO, .events = POLLOUT};
+      if (TEMP_FAILURE_RETRY(poll(&descriptor, 1, -1)) > 0) continue;
+    }
     if (byte_count < 0 && errno == EPIPE) {
       const timespec timeout{};
       TEMP_FAILURE_RETRY(sigtimedwait(&pipe_signal, nullptr, &timeout));

@@ -47,9 +47,10 @@ class LostRevocation : public testing::Test {
   Result<Ids> read_stored_ids(const backup::StoreAccess& store) {
     const auto repository =
         cluster_.run(backup::Repository::open_existing(client_.get_runtime(), store));
-    Result<Ids> ids = cluster_.run(backup::read_revocations(*repository));
-    if (ids.is_ok()) std::ranges::sort(*ids);
-    return ids;
+    const auto stored = cluster_.run(backup::read_revocations(*repository));
+    CIRRUS_RETURN_IF_ERROR(stored->check_completeness());
+    EXPECT_TRUE(stored->errors.empty());
+    return Ids(stored->ids.begin(), stored->ids.end());
   }
 
   rpc::TestAuthority authority_;
@@ -117,7 +118,7 @@ TEST_F(LostRevocation, IsolatedNodeAddsNoRevocationWhileItsLeaseLasts) {
                   .has_error(ErrorCode::process_behind));
 }
 
-TEST_F(LostRevocation, BackupHasTheRevocationsFromBeforeAndAfterItsStart) {
+TEST_F(LostRevocation, BackupHasAllRevocationsAndReplacesLostOnes) {
   const backup::StoreAccess store{{"file:///backup"}, Bytes(32, 'k')};
   BackupClient client(cluster_.get_database());
   ASSERT_TRUE(add_revocations({1}).is_ok());
@@ -133,6 +134,15 @@ TEST_F(LostRevocation, BackupHasTheRevocationsFromBeforeAndAfterItsStart) {
 
   auto& objects = world_.get_object_store(store.location.url)->get_objects();
   objects.lower_bound("revocations/")->second.back() ^= 1;
+  world_.run_for(30s);
+  EXPECT_EQ(*read_stored_ids(store), (Ids{1, 2}));
+  objects.erase(objects.lower_bound("revocations/"));
+  world_.run_for(15s);
+  EXPECT_EQ(*read_stored_ids(store), (Ids{1, 2}));
+
+  ASSERT_TRUE(cluster_.run(client.stop_backup()).is_ok());
+  world_.run_for(5s);
+  objects.erase(objects.lower_bound("revocations/"));
   EXPECT_TRUE(read_stored_ids(store).has_error(ErrorCode::data_corrupt));
 }
 

@@ -255,6 +255,18 @@ TEST_F(Scope, ReadOnlyCredentialCannotCommit) {
   expect_node_messages_denied();
 }
 
+TEST_F(Scope, ClientReportsARefusedClaim) {
+  connect_as({Access::tenant, own_tenant_, true});
+  Process& client = cluster_.get_client();
+  auto& database =
+      client.emplace<Database>(client.get_runtime(), cluster_.get_cluster_file(),
+                               DatabaseOptions{.transport = transport_->get_options()});
+  Transaction transaction(database, database.open_tenant("own"));
+  transaction.set_skip_claimed(true);
+  EXPECT_TRUE(cluster_.run(transaction.get_range({"a", "z"}, {.isolation = Isolation::snapshot}))
+                  .has_error(kDenied));
+}
+
 TEST_F(Scope, AdministratorReachesAllTenantsButNoNodeMessage) {
   connect_as({Access::administrator});
   for (const Status& status : run_every_read(other_tenant_, "other")) EXPECT_TRUE(status.is_ok());
