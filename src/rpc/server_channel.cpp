@@ -198,7 +198,7 @@ Status ServerChannel::handle_frame(const Frame& frame) {
       if (streams_.contains(frame.call_id)) {
         return make_error(ErrorCode::malformed_message, "call id {} is in use", frame.call_id);
       }
-      const Status status = deliver_request(frame);
+      Status status = deliver_request(frame);
       if (status.is_ok()) return {};
       if (frame.call_id != 0) send_frame(FrameKind::failure, frame.call_id, status.get_error());
       // The sender of a one-way message assumes that no later one arrives if that one is lost.
