@@ -66,6 +66,16 @@ TEST_F(AbsentTeam, OldLogsWaitAndThePlanThenKeepsTheCommitOfTheTeam) {
   expect_full_service();
 }
 
+TEST_F(AbsentTeam, MemberWithoutItsCopyDoesNotEndTheWait) {
+  restart_without_team(/*are_logs_old=*/true);
+  ASSERT_TRUE(SimulatedFileSystem(members[1]->get_device()).remove_recursively("storage").is_ok());
+  members[1]->restart();
+  cluster->set_capabilities(*members[2], kStatelessOnly);
+  members[2]->restart();
+  run_for(60s);
+  expect_advice();
+}
+
 TEST_F(AbsentTeam, RecoverResumesTheOthersAndTheTeamReturnsWithItsCommit) {
   restart_without_team(/*are_logs_old=*/false);
   expect_advice();

@@ -13,14 +13,15 @@ namespace {
 
 constexpr std::string_view kRecoverCommand = "cirruskv recover --accept-data-loss";
 
-// A process that has restarted knows versions only from its copy. That of a new team may not have
-// reached the disk yet, which is an answer too, whereas a damaged one hides its version.
-bool can_report_version(const NodeReport& report) {
-  return report.has_seen_running_generation || !report.storage.has_value() ||
-         !report.storage->is_damaged;
+// A process that has restarted knows versions only from an intact copy of `team`.
+bool can_report_version(const NodeReport& report, TeamId team) {
+  const std::optional<StorageProgress>& copy = report.storage;
+  return report.has_seen_running_generation ||
+         (copy && copy->team == team && !copy->is_damaged && copy->committed_version > 0);
 }
 
-// Returns ok if a ready member of `team` has reported its version, or no further one can.
+// Returns ok if a ready member of `team` has reported its version, or no further one can, as if all
+// members of a new team run without a copy.
 Status check_members(const Team& team, const NodeRegistry& registry) {
   std::vector<std::string> addresses;
   const NodeReport* opening_member = nullptr;
@@ -31,7 +32,7 @@ Status check_members(const Team& team, const NodeRegistry& registry) {
       addresses.push_back(member.node.address.to_string());
     } else if (is_opening_storage(record->report)) {
       opening_member = &record->report;
-    } else if (can_report_version(record->report)) {
+    } else if (can_report_version(record->report, team.id)) {
       return {};
     }
   }
