@@ -96,6 +96,11 @@ TEST_F(FeedAfterRestore, APositionOfTheSourceFailsInAnotherCluster) {
     ASSERT_EQ(describe(target.run(write_key(database, "import", "c/b", "new"))), "ok");
     for (const Bytes& position : lost_positions)
       EXPECT_EQ(read_lines(target, "import", "config", position), trimmed_);
+    // A later raise passes a position that was above the cluster's version.
+    constexpr Version kLaterVersion = Version{1} << 50;
+    BackupClient client(database);
+    ASSERT_EQ(describe(target.run(client.advance_version(2 * kLaterVersion))), "ok");
+    EXPECT_EQ(read_lines(target, "import", "config", make_begin_after(kLaterVersion)), trimmed_);
     const KeyRange positions{{}, Bytes(kPositionEnd)};
     lost_positions.push_back(
         read_page(target, "import", "config", positions)->changes.at(0).position);

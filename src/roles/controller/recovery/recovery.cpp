@@ -23,8 +23,8 @@ Version find_fork_version(const ControllerContext& context, const Generation& ge
   return version;
 }
 
-bool is_raise_after_branch(const ClusterState& state, Version recovery_version) {
-  return state.history.branch_version != 0 && state.configuration.min_version > recovery_version;
+bool raises_version(const ClusterState& state, Version recovery_version) {
+  return state.configuration.min_version > recovery_version;
 }
 
 void record_raise(History& history) {
@@ -104,8 +104,8 @@ Task<Result<RecoveredGeneration>> Recovery::run_attempt() {
   CIRRUS_CO_RETURN_IF_ERROR(point);
   const RecoveryKind kind = classify_recovery(*point);
   // The abandoned history may have been raised to the same version.
-  const bool needs_jump =
-      kind == RecoveryKind::lossless && is_raise_after_branch(state, point->recovery_version);
+  const bool needs_jump = kind == RecoveryKind::lossless && state.history.branch_version != 0 &&
+                          raises_version(state, point->recovery_version);
   const Version start_version = draw_start_version(
       std::max(point->recovery_version, state.configuration.min_version), state.limits,
       needs_jump ? RecoveryKind::unproven : kind, context_.runtime.get_random());
@@ -449,7 +449,8 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
                 generation.recovery_version < generation.start_version);
   const Version recovery_version = generation.recovery_version;
   append_generation(state, std::move(generation), kind);
-  if (kind == RecoveryKind::lossless && is_raise_after_branch(state, recovery_version))
+  // Even without a branch, another cluster that restored the same backup may have those versions.
+  if (kind == RecoveryKind::lossless && raises_version(state, recovery_version))
     record_raise(state.history);
   state.history.timelines.back().unproven_logs = std::move(unproven_logs);
   if (kind == RecoveryKind::forced) {
