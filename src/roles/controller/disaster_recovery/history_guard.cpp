@@ -167,6 +167,17 @@ Task<> HistoryGuard::store_evidence(HistoryPoint witnessed_point) {
     calls.add(node, context_.transport.call({record.report.node.address, kNodeService},
                                             StoreHistoryEvidenceRequest{std::move(evidence)}));
   }
+  // If this register has the later history, the refused coordinators would serve theirs once this
+  // controller stops.
+  const ClusterState& state = context_.store.get_state();
+  for (const NodeInfo& member : context_.store.get_membership().coordinators) {
+    const auto refused = refused_coordinators_.find(member.id);
+    if (refused == refused_coordinators_.end() || check_coordinators().is_ok()) continue;
+    const LaterHistory own{context_.node.address, get_last_generation(state),
+                           state.history.get_position(), refused->second.lineage.get_id()};
+    calls.add(member.id, context_.transport.call({member.address, kNodeService},
+                                                 StoreHistoryEvidenceRequest{{own}}));
+  }
   // The waiting recovery repeats a request that fails.
   while (co_await calls.read_next()) continue;
 }
@@ -217,6 +228,10 @@ Status HistoryGuard::check_register() const {
   }
   const std::optional<LaterHistory> later = find_later_history();
   if (!later.has_value()) return check_coordinators();
+  const HistoryPosition own = state.history.get_position();
+  if (find_later_node() == nullptr &&
+      compare_incarnations(own.lineage, own.point.timeline, later->position.lineage) == must_fence)
+    return make_fork_error(later->node);
   CIRRUS_PROBE("a node knows a newer generation than the claimed register");
   return make_error(ErrorCode::unavailable,
                     "node {} knows generation {}, but the register ends at generation {} and lacks "
