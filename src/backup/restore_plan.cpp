@@ -81,6 +81,14 @@ Result<WindowVersion> find_version_at(const TimeMatch& match) {
                                      next.get_wall_time()}));
 }
 
+// The clocks' last setting reaches `wall_time` only after the backup's end.
+Error make_repeated_time_error(UnixTime wall_time, const TimeMatch& earlier_match) {
+  return make_error(ErrorCode::not_restorable,
+                    "time {} is after the end of the backup, but the coordinators' clocks also "
+                    "showed it before they were set back; for that moment, use --version {}",
+                    format_time(wall_time), earlier_match.previous.version);
+}
+
 // After a backward step, the wall clocks have shown some times twice. Their last setting counts.
 Task<Result<WindowVersion>> resolve_time(const Repository& repository, const Manifest& newest,
                                          UnixTime wall_time) {
@@ -92,9 +100,12 @@ Task<Result<WindowVersion>> resolve_time(const Repository& repository, const Man
                          "identify no version; pass a time outside them, or use --version",
                          format_time(begin), format_time(end));
   }
+  const TimeSample& last = newest.time_samples.back();
+  const bool is_after_end = wall_time > last.disputed_wall_time.value_or(last.get_wall_time());
   Result<std::optional<TimeMatch>> match =
-      co_await match_time(repository, windows, wall_time, newest.time_samples.back().wall_offset);
+      co_await match_time(repository, windows, wall_time, last.wall_offset);
   CIRRUS_CO_RETURN_IF_ERROR(match);
+  if (match->has_value() && is_after_end) co_return make_repeated_time_error(wall_time, **match);
   if (match->has_value()) co_return find_version_at(**match);
   std::vector<TimeMatch> matches;
   for (const Duration wall_offset : newest.state.earlier_wall_offsets) {
@@ -103,6 +114,7 @@ Task<Result<WindowVersion>> resolve_time(const Repository& repository, const Man
     if (match->has_value()) matches.push_back(**match);
   }
   if (matches.empty()) co_return make_window_error(windows, "time " + format_time(wall_time));
+  if (is_after_end) co_return make_repeated_time_error(wall_time, matches.back());
   if (matches.size() == 1) co_return find_version_at(matches.front());
   co_return make_error(ErrorCode::not_restorable,
                        "the coordinators' clocks have shown time {} more than once, at versions {} "

@@ -105,10 +105,12 @@ Task<Result<restore::TenantSource>> make_source(const backup::Repository& reposi
       }};
   if (!request.tenant_name.has_value())
     source.replacement = {.default_quota = catalog->default_quota};
-  // Two clusters share only the time of the wall clocks. In doubt, a deadline is late.
+  // Two clusters share only the time of the wall clocks. A later step can undo an accepted one, so
+  // only the offsets that make a deadline late count.
   source.is_from_other_cluster = repository.get_identity().owner.instance_id != cluster.instance_id;
   if (source.is_from_other_cluster) {
-    source.deadline_shift = plan->wall_offset - cluster.get_min_wall_offset();
+    source.deadline_shift = std::max<Duration>(plan->wall_offset, 0s) -
+                            std::min<Duration>(cluster.get_min_wall_offset(), 0s);
   }
   if (!ids.empty()) {
     source.fingerprint = serialize(RestoreFingerprint{

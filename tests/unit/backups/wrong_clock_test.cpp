@@ -92,7 +92,7 @@ TEST_F(BackupWithWrongClocks, TimesOnBothSidesOfLastingStepsAreRestorable) {
   start_cluster();
   start_backup();
   std::vector<Moment> moments{record_moment()};
-  for (const Duration error : {24h, -24h}) {
+  for (const Duration error : {-24h, 24h}) {
     set_wall_clock_errors(error);
     run_for(3s);
     EXPECT_EQ(restore_moment(record_moment()), "not_restorable");
@@ -117,26 +117,54 @@ TEST_F(BackupWithWrongClocks, ATimeAfterABackwardStepSelectsNoEarlierSetting) {
   EXPECT_EQ(restore_moment(record_moment()), "ok");
 }
 
-TEST_F(BackupWithWrongClocks, AnImportDirectlyAfterACorrectionShortensNoDeadline) {
+TEST_F(BackupWithWrongClocks, ATimeAfterTheEndSelectsNoEarlierSetting) {
   start_cluster();
-  Transaction transaction(get_database());
-  transaction.set_time_to_live(1h);
-  transaction.set("session", "");
-  ASSERT_TRUE(cluster->run(transaction.commit()).is_ok());
-  ASSERT_EQ(describe(cluster->run(export_tenant(get_database(), "default", store, progress))),
-            "ok");
+  start_backup();
+  run_for(25s);
+  const Moment moment = record_moment();
+  EXPECT_EQ(restore_moment(moment), "ok");
+  set_wall_clock_errors(-1h);
+  for (const Duration delay : {Duration(5s), kAcceptanceDelay}) {
+    run_for(delay);
+    EXPECT_EQ(restore_moment(moment), "not_restorable");
+  }
+}
 
-  SimulatedCluster target(2, make_cluster_options(3));
-  target.get_world().get_object_store(kUrl)->get_objects() = get_store().get_objects();
-  target.get_world().run_for(5s);
-  for (Process* node : target.get_nodes()) node->set_wall_clock_error(48h);
-  target.get_world().run_for(kAcceptanceDelay);
-  for (Process* node : target.get_nodes()) node->set_wall_clock_error(0s);
-  Database& database = target.get_database();
-  ASSERT_EQ(describe(target.run(import_tenant(database, store, "import", {}, progress))), "ok");
-  ASSERT_EQ(describe(target.run(BackupClient(database).resume_expiry("import"))), "ok");
-  target.get_world().run_for(kAcceptanceDelay);
-  EXPECT_TRUE(target.run(read_key(database, "import", "session"))->has_value());
+class ImportWithWrongClocks : public BackupWithWrongClocks {
+ protected:
+  void expect_imported_key_to_stay(bool is_corrected_first) {
+    start_cluster();
+    Transaction transaction(get_database());
+    transaction.set_time_to_live(1h);
+    transaction.set("session", "");
+    ASSERT_TRUE(cluster->run(transaction.commit()).is_ok());
+    ASSERT_EQ(describe(cluster->run(export_tenant(get_database(), "default", store, progress))),
+              "ok");
+
+    SimulatedCluster target(2, make_cluster_options(3));
+    target.get_world().get_object_store(kUrl)->get_objects() = get_store().get_objects();
+    target.get_world().run_for(5s);
+    for (Process* node : target.get_nodes()) node->set_wall_clock_error(48h);
+    target.get_world().run_for(kAcceptanceDelay);
+    const auto correct_clocks = [&] {
+      for (Process* node : target.get_nodes()) node->set_wall_clock_error(0s);
+    };
+    if (is_corrected_first) correct_clocks();
+    Database& database = target.get_database();
+    ASSERT_EQ(describe(target.run(import_tenant(database, store, "import", {}, progress))), "ok");
+    correct_clocks();
+    ASSERT_EQ(describe(target.run(BackupClient(database).resume_expiry("import"))), "ok");
+    target.get_world().run_for(kAcceptanceDelay);
+    EXPECT_TRUE(target.run(read_key(database, "import", "session"))->has_value());
+  }
+};
+
+TEST_F(ImportWithWrongClocks, DirectlyAfterACorrectionShortensNoDeadline) {
+  expect_imported_key_to_stay(true);
+}
+
+TEST_F(ImportWithWrongClocks, DuringAnAcceptedStepShortensNoDeadline) {
+  expect_imported_key_to_stay(false);
 }
 
 TEST(ChainTime, AnUncertainSampleIsNoStepOfTheClocks) {
