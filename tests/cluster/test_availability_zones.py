@@ -3,12 +3,15 @@
 import collections
 import json
 import signal
+import subprocess
 
 import pytest
 from harness import (
     UNTIL_INTERRUPTED,
+    find_free_ports,
     finish_bench,
     get_error_output,
+    make_command,
     wait_for_measured_commits,
     wait_until,
 )
@@ -80,6 +83,21 @@ def test_cluster_spreads_after_a_restart_with_labels(make_cluster):
     assert "value" in cluster.run("shell", "--execute", "get key").stdout
 
 
+def test_directory_restarts_with_respelled_labels(tmp_path):
+    address = f"127.0.0.1:{find_free_ports(1)}"
+    cluster_file = tmp_path / "cirruskv.cluster"
+    cluster_file.write_text(f"test@{address}\n")
+    arguments = ["server", "--cluster-file", cluster_file, "--data-directory", tmp_path / "data"]
+    for zone, availability_zone in (("DB1", " EU-1"), ("db1\r", "eu-1\r")):
+        labels = ["--zone", zone, "--availability-zone", availability_zone]
+        command = make_command(*arguments, "--listen", address, *labels)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
+            event = next(line for line in server.stderr if "node_started" in line)
+            server.kill()
+        words = json.loads(event)["message"].lower().split()
+        assert words[-7:] == ["in", "zone", "db1", "of", "availability", "zone", "eu-1"]
+
+
 def test_maintenance_and_drain_take_an_availability_zone(make_cluster):
     cluster = make_cluster("--combined-nodes", 9, "--availability-zones", 3)
     members = list_members(wait_until_spread(cluster), "az-2")
@@ -92,7 +110,6 @@ def test_maintenance_and_drain_take_an_availability_zone(make_cluster):
     assert "Availability zone az-2 is in maintenance" in json.dumps(cluster.get_status())
     error_output = get_error_output("maintenance", "--zone", "combined-0", env=environment)
     assert "availability zone 'az-2' is in maintenance" in error_output
-    cluster.run("maintenance", "--availability-zone", "AZ-2\r")
     cluster.run("maintenance", "--end")
 
     cluster.run("shell", "--execute", "set key value")

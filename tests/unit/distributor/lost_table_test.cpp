@@ -75,7 +75,8 @@ class LostTable : public ForcedRecovery, public testing::WithParamInterface<Tabl
     if (loses_logs) replace_disks(cluster->find_roles(RoleKind::log));
     run_for(30s);
     EXPECT_EQ(read_values().at("default"), "unavailable");
-    ASSERT_FALSE(accept_reported_losses(*cluster, loses_logs).empty());
+    const size_t loss_count = accept_reported_losses(*cluster, loses_logs).size();
+    ASSERT_TRUE(loses_logs ? loss_count > 0 : loss_count == 1) << loss_count;
     run_for(60s);
     cluster->reopen_database();
     ASSERT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");

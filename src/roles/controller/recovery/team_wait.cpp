@@ -93,7 +93,7 @@ bool TeamWait::poll_progress() {
   const NodeRegistry& registry = context_.registry;
   return registry.find_opening_node().has_value() ||
          std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
-           return entry.second.report.node.zone != context_.node.zone &&
+           return !is_same_zone_label(entry.second.report.node.zone, context_.node.zone) &&
                   registry.is_alive(entry.second);
          });
 }
