@@ -26,4 +26,4 @@ The recruiter asserts that the logs that it starts are those that have passed th
 
 ## Cost
 
-With logs in only two availability zones, a partial fault of one costs the two checks, and they may not conclude while its link merely loses packets.
+With logs in only two availability zones, a partial fault of one costs the two checks, and they may not conclude while its link merely loses packets. That is open: with 40% loss, commits stopped for 8.3 s in a simulated run (`WitnessLayoutKnownIssue.*`).

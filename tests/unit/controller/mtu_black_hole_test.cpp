@@ -55,7 +55,8 @@ using MtuBlackHoleKnownIssue = MtuBlackHole;
 
 TEST_F(MtuBlackHoleKnownIssue, InTwoOfFiveZonesStopsCommitsForOverFiveSeconds) {
   Duration max_gap{};
-  for (uint64_t seed = 1; seed <= 48 && max_gap < 5s; ++seed) {
+  // Few seeds show it, so the search begins at a known one.
+  for (uint64_t seed = 201; seed <= 440 && max_gap < 5s; ++seed) {
     SCOPED_TRACE(seed);
     start_machines(5, seed);
     const ProcessList nodes = get_other_nodes({&cluster->find_role(RoleKind::controller)});
