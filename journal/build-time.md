@@ -12,7 +12,7 @@ includes `node/node.h`, so one new controller option rebuilt 199 of 699 objects.
 | `RoleOptions` holds each role's options by `Indirect`, with forward declarations | 49 objects depend on `controller.h`, instead of 199. |
 | Precompiled headers of the libraries, one for the layers and one for the tests | Not timed alone. A cold build of all programs and tests takes 60 core-minutes with them. |
 | Checkouts share `ccache` despite the precompiled headers | A second checkout hits 682 of 687 objects, and takes 1.4 core-minutes. |
-| `.ci/run` runs the linters and sanitizers beside `make test` | See `goals.md`. |
+| `.ci/run` runs the linters and sanitizers beside `make test` | See `goals-of-0.4.0.md`. |
 
 `cluster_state.h` still reaches 408 objects. Every role and the client hold a view by value, so forward declarations do
 not help; it would take a smaller type for the view.

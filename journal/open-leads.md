@@ -14,13 +14,25 @@ otherwise. Paths are below `src/`.
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
 
+## Leads of the testers of 0.5.0
+
+- A directory that is created between `skip_claimed` and the read of the queue makes the allocator's counters the claimed range.
+- Repeated claims after lapses may stretch the 5 s beyond `claim_wait_ms` to about 14 s. Java's `asList` may ignore `more` if a claiming read's limit exceeds 1,000.
+- An empty feed range at the position `\xff` fails with 10502 (seen).
+- If the only commit proxy's machine drops new connections, new clients time out (seen). A controller that cannot connect to a log may never trim it.
+- `make_lease_context` may combine an old read version with a newer view, and expire a restore's lease early.
+- The backup's audit begins again with each manager, and so may never reach old objects. A retention that is raised while the store is full may revert.
+- Transient read errors of the newest manifest may shorten a restore. `backup start` of 0.4.0 still resets a retention (seen).
+- With the logs and one table lost, a plan removed the empty tenants, and listed that (seen once).
+- A plan-only `recover` applies revocations, but prints "nothing has changed". A restore of snapshots ignores ids that only the backup has.
+- Extending a maintenance checks nothing.
+
 ## Failing seeds
 
 | Seed | Failure | Cause |
 |---|---|---|
 | 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
 | 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants its base credit before it knows the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
-| 640000938 at 7361bd42 | A joiner is still copying 120 s after a permanent failure. | The team had three ready members after 75 s; this fourth one restores the spread over the availability zones. It first waited twice for the member with the hung disk, lost two checkpoints to their expiry, and was still receiving chunks at the deadline. The copies ran at about 114 KB/s, near the lowest minimum rate that seeds draw. Probably the rate never rose because a chunk then spans many of the pacer's 50 ms samples; the default minimum sends three chunks in each. |
 
 ## Fixes that no independent model has tried to break
 

@@ -24,7 +24,7 @@ Status mark_plain_values(FileSystem& file_system, const std::string& directory, 
       continue;
     }
     CIRRUS_RETURN_IF_ERROR(mark_plain_values(
-        file_system, directory.empty() ? name : directory + "/" + name, is_plain));
+        file_system, directory.empty() ? name : fmt::format("{}/{}", directory, name), is_plain));
   }
   return {};
 }
