@@ -54,7 +54,7 @@ No tester has seen the last fixes: 22e08028, ee35cb1b, ddeacf12 and 1da85980. No
 
 - The spread invariant is [weaker than planned](confined-log-groups.md): no group lies in one availability zone without the coordinators' evidence. It is asserted at recruitment.
 - Most new unit tests were not run against the unfixed code; the scripts were. Eleven of 16 new process tests of the clients fail on 0.4.0. The seeded bugs whose text moved were not rerun.
-- No second model has reviewed these edits of tests: the order of steps in `TimesOnBothSidesOfLastingStepsAreRestorable`, the seeds of `MtuBlackHoleKnownIssue`, and `WitnessLayout.PacketLoss*`.
+- No second model has reviewed these edits of tests: the order of steps in `TimesOnBothSidesOfLastingStepsAreRestorable`, the seeds of `MtuBlackHoleKnownIssue`, `WitnessLayout.PacketLoss*`, and [the wait in a test of labels](open-leads.md#leads-of-the-testers-of-050).
   A reviewer noted that the allowance for a delayed joiner covers any storage node's lag, and that the seeds no longer check that `backup status` omits a lost window.
 - Object Lock, `RAW_ACCESS`, the container image and the Kubernetes changes have not run against the real systems.
 - Seeds 1 to 2,000 pass. Of the five failing seeds of 0.4.0, four had three causes in the product, and one a wrong check. Few other seeds ran, on earlier commits: 5000 to 5900 passed, and of 2001 to 2600 one failed in the wait for absent teams, which was changed afterwards.

@@ -77,7 +77,12 @@ def test_cluster_spreads_after_a_restart_with_labels(make_cluster):
     cluster.stop()
     cluster.start("--availability-zones", 3)
     wait_until_spread(cluster)
-    text = cluster.run("status").stdout
+
+    def get_replicated_text():
+        text = cluster.run("status").stdout
+        return "available, fully replicated" in text and text
+
+    text = wait_until(get_replicated_text, "the text of a fully replicated cluster")
     assert "May fail    2 zones, or 1 availability zone and 1 further zone" in text
     assert "Next team   needs 2 more storage machines" in text
     assert "value" in cluster.run("shell", "--execute", "get key").stdout
