@@ -123,11 +123,13 @@ struct CommitRequest {
   // The cluster's own commit, which must not wait for the tenant's quota. Needs node access.
   bool is_internal = false;
   bool is_first_in_batch = false;  // If set, the commit gets batch index 0.
+  // The earlier transmissions of this attempt that a proxy has told the client to resend.
+  uint32_t resend_count = 0;
   CIRRUS_FIELDS((1, tenant), (2, id), (3, read_version), (4, expiry_version), (5, read_ranges),
                 (6, mutations), (7, do_mutations_conflict), (8, write_ranges), (9, transaction_id),
                 (10, conflict_count), (11, accepts_early_conflict), (12, tenant_map_read_version),
                 (13, tenant_map_read_names), (40, expiry_spans), (41, is_internal),
-                (50, is_first_in_batch));
+                (50, is_first_in_batch), (51, resend_count));
 };
 
 // An attempt with this `conflict_count` or more may hold a read reservation at the sequencer.

@@ -72,7 +72,10 @@ struct ReportUsageReply {
   std::vector<TenantAllowance> allowances;
   std::vector<TeamId> lagging_teams;      // Sorted. Only for a commit proxy.
   std::vector<TenantId> sampled_tenants;  // The next report must have their samples.
-  CIRRUS_FIELDS((1, allowances), (3, lagging_teams), (30, sampled_tenants));
+  // Like `lagging_teams`, for teams with a member that catches up only at a lower write rate.
+  std::vector<TeamId> catching_up_teams;
+  CIRRUS_FIELDS((1, allowances), (3, lagging_teams), (30, sampled_tenants),
+                (31, catching_up_teams));
 };
 
 // From a storage node or a commit proxy, a few times a second while it has traffic.

@@ -51,7 +51,10 @@ struct RangeSizesRequest {
   using Reply = RangeSizesReply;
 
   std::vector<KeyRange> ranges;
-  CIRRUS_FIELDS((1, ranges));
+  // If not 0, the node counts the rows of each range up to this size, instead of sampling them.
+  // Each range must then be within one tenant.
+  uint64_t max_exact_bytes = 0;
+  CIRRUS_FIELDS((1, ranges), (2, max_exact_bytes));
 };
 
 // Succeeds once the node, as a member of `team`, has applied its stream through `move_version`

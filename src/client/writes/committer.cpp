@@ -8,6 +8,7 @@ namespace {
 
 // Those that are followed by a longer margin do not count.
 constexpr uint32_t kMaxExpiredTransmissions = 3;
+constexpr uint32_t kMaxResendBackoffExponent = 2;
 
 // Whether the error says nothing about the transaction itself, so that it can be sent again.
 bool should_resend(ErrorCode code) {
@@ -136,7 +137,13 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
       margin = margin_.record_expiry(margin);
       has_arrived_late = true;
     }
-    if (!is_expired || failure_count > 0) co_await follower_.back_off(failure_count);
+    if (reply.has_error(ErrorCode::tenant_locked)) {
+      // The proxy has paced this reply, and a long backoff would outlast a reservation.
+      ++request.resend_count;
+      co_await follower_.back_off(std::min(failure_count, kMaxResendBackoffExponent));
+    } else if (!is_expired || failure_count > 0) {
+      co_await follower_.back_off(failure_count);
+    }
   }
 }
 

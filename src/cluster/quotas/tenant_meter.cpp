@@ -122,9 +122,12 @@ Task<> TenantMeter::report_usage() {
 
 void TenantMeter::report_writes() {
   for (const auto& [id, meter] : meters_) {
-    if (meter.counts.requested_bytes == 0) continue;
+    // The cluster's own commits are served without a request for the quota.
+    const uint64_t byte_count = meter.counts.operation_count == 0 ? meter.counts.served_bytes
+                                                                  : meter.counts.requested_bytes;
+    if (byte_count == 0) continue;
     const TenantInfo* tenant = context_.metadata.get_metadata().find_tenant(id);
-    if (tenant != nullptr) writes_.add_writes(*tenant, meter.counts.requested_bytes);
+    if (tenant != nullptr) writes_.add_writes(*tenant, byte_count);
   }
   if (writes_.needs_confirmation()) needs_confirmation_.notify_all();
   const std::shared_ptr<const ClusterView> view = context_.views.get();
@@ -253,6 +256,7 @@ void TenantMeter::apply_limits(ReportUsageReply reply) {
     set_allowance(tenant, meter, shares[tenant]);
   }
   lagging_teams_ = std::move(reply.lagging_teams);
+  catching_up_teams_ = std::move(reply.catching_up_teams);
   select_sampled_tenants(reply.sampled_tenants);
 }
 

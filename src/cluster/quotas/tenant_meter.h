@@ -59,9 +59,14 @@ class TenantMeter {
       ++meter->second.counts.shed_count;
   }
 
-  // False while the rate limiter does not answer.
+  // All are false while the rate limiter does not answer.
+  bool has_rate_limiter() const { return !is_rate_limiter_missing_; }
+  bool has_lagging_teams() const { return !lagging_teams_.empty(); }
   bool is_team_lagging(TeamId team) const {
     return std::ranges::binary_search(lagging_teams_, team);
+  }
+  bool is_member_catching_up(TeamId team) const {
+    return std::ranges::binary_search(catching_up_teams_, team);
   }
 
  private:
@@ -108,6 +113,7 @@ class TenantMeter {
   std::vector<OperationSample> samples_;  // Since the last report. Their counts are in meters_.
   WriteCounter writes_;
   std::vector<TeamId> lagging_teams_;
+  std::vector<TeamId> catching_up_teams_;
   MetadataVersion metadata_version_ = 0;  // Of the quotas in meters_.
   bool is_rate_limiter_missing_ = false;
   bool is_distributor_missing_ = false;

@@ -6,6 +6,7 @@
 #include "protocol/stored_value.h"
 #include "roles/commit_proxy/clear_routing.h"
 #include "roles/commit_proxy/feed_writer.h"
+#include "roles/commit_proxy/written_teams.h"
 
 namespace cirrus::commit_proxy {
 namespace {
@@ -30,15 +31,13 @@ Status check_restore_writes(const TenantInfo& tenant, const RequestSummary& summ
 }  // namespace
 
 Admission::Admission(const Metadata& metadata, const ClusterView& view, const VersionGrant& grant,
-                     PausedGrowthBudget& growth_budget, QuotaTolerance& quota_tolerance)
+                     GrowthBudgets& budgets)
     : metadata_(metadata),
       view_(view),
       grant_(grant),
-      growth_budget_(growth_budget),
-      quota_tolerance_(quota_tolerance),
-      max_commit_bytes_(grant.max_commit_bytes) {
-  for (const auto& [id, team] : metadata.get_teams()) has_full_team_ |= team.refuses_any_growth();
-}
+      budgets_(budgets),
+      max_commit_bytes_(grant.max_commit_bytes),
+      has_full_team_(has_full_team(metadata)) {}
 
 Status Admission::check_permission(const CommitRequest& request,
                                    const RequestSummary& summary) const {
@@ -80,7 +79,7 @@ Status Admission::check_permission(const CommitRequest& request,
   CIRRUS_RETURN_IF_ERROR(check_suspension(request));
   if (summary.can_grow) {
     CIRRUS_RETURN_IF_ERROR(check_storage_quota(*tenant, summary));
-    CIRRUS_RETURN_IF_ERROR(check_growth(request, *tenant));
+    CIRRUS_RETURN_IF_ERROR(check_growth(request, summary, *tenant));
   }
   return check_log_space(request.mutations.get_byte_size());
 }
@@ -101,19 +100,33 @@ Status Admission::admit_transaction(const CommitRequest& request, const RequestS
   const size_t header_bytes =
       summary.has_value_headers ? request.mutations.size() * kDeadlineHeaderBytes : 0;
   logged_bytes_ += header_bytes;
-  const size_t feed_bytes =
-      measure_feed_growth(find_feeds(metadata_, request.tenant), request.mutations).byte_count;
-  if (summary.range_clear_count > 0 || feed_bytes > 0) {
-    CIRRUS_RETURN_IF_ERROR(reserve_logged_bytes(request, feed_bytes));
+  const FeedGrowth feed_growth =
+      measure_feed_growth(find_feeds(metadata_, request.tenant), request.mutations);
+  if (summary.range_clear_count > 0 || feed_growth.row_count > 0) {
+    CIRRUS_RETURN_IF_ERROR(reserve_logged_bytes(request, feed_growth));
   }
   const size_t byte_count = std::max(request.mutations.get_byte_size() + header_bytes,
                                      logged_bytes_ - previous_logged_bytes);
   CIRRUS_RETURN_IF_ERROR(check_log_space(byte_count));
   admitted_bytes_ += byte_count;
   if (summary.can_grow && grant_.is_growth_paused) {
-    growth_budget_.charge_commit(grant_, request.tenant, byte_count);
+    budgets_.paused_logs.charge_commit(grant_, request.tenant, byte_count);
   }
   return {};
+}
+
+void Admission::record_commit(const CommitRequest& request, const RequestSummary& summary) {
+  const TenantInfo* tenant =
+      summary.growth.has_value() ? metadata_.find_tenant(request.tenant) : nullptr;
+  if (tenant != nullptr && tenant->is_over_storage_quota) {
+    budgets_.quotas.record_commit(*tenant, *summary.growth, grant_.version);
+  } else if (summary.can_grow) {
+    budgets_.quotas.reset_tenant(request.tenant);
+  }
+  if (const TeamId team = find_full_team_of_move(request.tenant, summary); team != kNoTeam) {
+    CIRRUS_PROBE("a commit moves rows on a full team");
+    budgets_.full_teams.charge_bytes(team, grant_.version, request.mutations.get_byte_size());
+  }
 }
 
 Status Admission::check_log_space(size_t byte_count) const {
@@ -130,8 +143,17 @@ Status Admission::check_log_space(size_t byte_count) const {
 }
 
 // A record must fit one frame, even if each mutation goes to both teams of a moving shard.
-Status Admission::reserve_logged_bytes(const CommitRequest& request, size_t feed_bytes) {
+Status Admission::reserve_logged_bytes(const CommitRequest& request,
+                                       const FeedGrowth& feed_growth) {
   constexpr size_t kMaxLoggedBytes = 4 * kMaxTransactionBytes;
+  const size_t feed_bytes = feed_growth.byte_count;
+  if (feed_growth.row_count > 0 &&
+      request.mutations.size() + feed_growth.row_count > kMaxMutationCount) {
+    return make_error(ErrorCode::transaction_too_large,
+                      "the transaction has {} mutations, and adds {} changes to feeds; the limit "
+                      "is {} together",
+                      request.mutations.size(), feed_growth.row_count, kMaxMutationCount);
+  }
   // The queue ends a batch long before this, unless it has measured the work with older metadata.
   if (logged_bytes_ > kMaxTransactionBytes) {
     return make_error(ErrorCode::server_overloaded,
@@ -189,34 +211,65 @@ Status Admission::check_storage_quota(const TenantInfo& tenant,
   if (!summary.growth.has_value()) {
     return make_resend_error("the tenant exceeded its storage quota while the commit was queued");
   }
-  if (quota_tolerance_.can_admit(tenant, *summary.growth)) return {};
+  const CheckedGrowth& growth = *summary.growth;
+  if (budgets_.quotas.can_admit_rows(tenant, growth)) {
+    if (budgets_.quotas.can_admit_changes(tenant, growth, grant_.version)) return {};
+    if (growth.removes_stored_row) {
+      return make_error(ErrorCode::server_overloaded,
+                        "tenant \"{}\" exceeds its storage quota, and its feeds await a trim",
+                        escape_bytes(tenant.name));
+    }
+  }
   return make_error(ErrorCode::storage_quota_exceeded,
                     "tenant \"{}\" exceeds its quota of {} bytes, and the transaction adds up to "
                     "{} bytes; clear data or raise the quota",
                     escape_bytes(tenant.name), tenant.quota.storage_bytes,
-                    summary.growth->max_bytes);
+                    growth.max_bytes + growth.feed_bytes);
 }
 
-Status Admission::check_growth(const CommitRequest& request, const TenantInfo& tenant) const {
+Status Admission::check_growth(const CommitRequest& request, const RequestSummary& summary,
+                               const TenantInfo& tenant) const {
   if (view_.is_log_space_low) {
     return make_error(ErrorCode::disk_full, "a log's disk is almost full; add a machine");
   }
-  if (has_full_team_) CIRRUS_RETURN_IF_ERROR(check_teams(request, tenant));
+  if (has_full_team_) CIRRUS_RETURN_IF_ERROR(check_teams(request, summary, tenant));
   if (!grant_.is_growth_paused) return {};
-  if (growth_budget_.can_admit(grant_, tenant.id, request.mutations.get_byte_size())) return {};
+  if (budgets_.paused_logs.can_admit(grant_, tenant.id, request.mutations.get_byte_size()))
+    return {};
   CIRRUS_PROBE("growth waits for the trimming of a log");
   return make_error(ErrorCode::server_overloaded,
                     "a log's disk is short of space until storage has persisted recent writes");
 }
 
-Status Admission::check_teams(const CommitRequest& request, const TenantInfo& tenant) const {
-  for (const MutationView& mutation : request.mutations) {
-    if (can_grow(mutation.type)) CIRRUS_RETURN_IF_ERROR(check_team(tenant, mutation.key));
+TeamId Admission::find_full_team_of_move(TenantId tenant, const RequestSummary& summary) const {
+  const bool is_move = summary.can_grow && summary.growth.has_value() && summary.growth->is_move();
+  return is_move && refuses_growth(metadata_, summary.growth->sole_team, tenant)
+             ? summary.growth->sole_team
+             : kNoTeam;
+}
+
+Status Admission::check_teams(const CommitRequest& request, const RequestSummary& summary,
+                              const TenantInfo& tenant) const {
+  const TeamId move_team = find_full_team_of_move(tenant.id, summary);
+  if (move_team != kNoTeam && !budgets_.full_teams.can_move_rows(move_team, grant_.version)) {
+    return make_error(ErrorCode::server_overloaded,
+                      "storage team {} is almost full, and takes moved rows only slowly",
+                      move_team);
   }
+  for (const MutationView& mutation : request.mutations) {
+    if (!can_grow(mutation.type)) continue;
+    // A shard may have moved since the measurement.
+    if (move_team != kNoTeam &&
+        metadata_.get_shards().find(make_absolute_key(tenant.id, mutation.key)).value.owner ==
+            move_team)
+      continue;
+    CIRRUS_RETURN_IF_ERROR(check_team(tenant, mutation.key));
+  }
+  // The FeedWriter bounds the changes of clears and moves.
+  if (summary.growth.has_value() && summary.growth->is_move()) return {};
   for (const FeedInfo& feed : tenant.feeds) {
-    if (measure_feed_growth({&feed, 1}, request.mutations).row_count == 0) continue;
-    CIRRUS_RETURN_IF_ERROR(check_team(
-        tenant, FeedKeys(feed.name).make_change_key(make_last_position(grant_.version))));
+    if (measure_feed_growth({&feed, 1}, request.mutations).written_byte_count == 0) continue;
+    CIRRUS_RETURN_IF_ERROR(check_team(tenant, FeedKeys(feed.name).make_change_key(kPositionEnd)));
   }
   return {};
 }

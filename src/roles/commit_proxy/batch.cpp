@@ -77,13 +77,14 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
       if (summary.has_versionstamps) {
         substitute_versionstamps(request.mutations, make_versionstamp(version, index));
       }
-      admission.record_commit(request.tenant, summary);
+      admission.record_commit(request, summary);
       if (summary.has_value_headers) {
         record.add_transaction(shards, request.tenant, encode_stored_values(request, timestamp));
       } else {
         record.add_transaction(shards, request.tenant, request.mutations);
       }
-      feeds.add_changes(request.tenant, index, request.mutations);
+      feeds.add_changes(request.tenant, index, request.mutations,
+                        admission.find_full_team_budget());
       Writer(outcomes).write_fixed(OutcomeEntry{request.id.client, request.id.sequence, index});
       decision.answers.push_back({id, CommitReply{version, index}});
       ++decision.accepted_count;

@@ -47,10 +47,10 @@ class CommitProxy final : public Role {
         reducer_(context.runtime.get_scheduler(), options,
                  std::bind_front(&CommitQueue::add_transaction, &queue_)),
         state_(options, layout, proxy_index_),
-        growth_checker_(context, state_.get_metadata(),
+        growth_checker_(context, state_.get_metadata(), state_.get_quota_tolerance(),
                         std::bind_front(&RequestReducer::add_transaction, &reducer_)),
         expiry_gate_(context, state_.get_metadata(),
-                     std::bind_front(&GrowthChecker::add_transaction, &growth_checker_)),
+                     std::bind_front(&CommitProxy::meter_transaction, this)),
         tasks_(context.runtime.get_scheduler()),
         service_(context.transport, service) {
     service_.add_handler(this, &CommitProxy::handle_commit);
@@ -85,6 +85,13 @@ class CommitProxy final : public Role {
     if (!summary.is_ok()) return responder.fail(summary.get_error());
     expiry_gate_.add_transaction(
         std::make_unique<Transaction>(std::move(request), *summary, std::move(responder)));
+  }
+
+  // The rate quotas precede all further work for a commit.
+  void meter_transaction(TransactionPointer transaction) {
+    const Status status = queue_.charge_quotas(*transaction);
+    if (!status.is_ok()) return transaction->responder.fail(status.get_error());
+    growth_checker_.add_transaction(std::move(transaction));
   }
 
   void handle_await_commit(const AwaitCommitRequest& request,

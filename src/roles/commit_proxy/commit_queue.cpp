@@ -4,15 +4,9 @@
 
 #include "base/probe.h"
 #include "roles/commit_proxy/commit_work.h"
-#include "roles/commit_proxy/team_progress.h"
+#include "roles/commit_proxy/written_teams.h"
 
 namespace cirrus::commit_proxy {
-namespace {
-
-// A team counts as lagging for this long after the last charge that has found it so.
-constexpr Duration kLagLifetime = 5s;
-
-}  // namespace
 
 CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
                          Condition& is_filled)
@@ -20,35 +14,40 @@ CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
       options_(options),
       is_filled_(is_filled),
       meter_(context, OperationKind::commit),
+      progress_(context, meter_, options.max_storage_lag),
       policy_(options),
       lagging_policy_(options),
       tasks_(context.runtime.get_scheduler()) {}
 
+Status CommitQueue::charge_quotas(Transaction& transaction) {
+  if (close_error_.has_value()) return *close_error_;
+  const CommitRequest& request = transaction.request;
+  transaction.feed_growth = measure_feed_growth(
+      find_feeds(context_.metadata.get_metadata(), request.tenant), request.mutations);
+  const bool is_exempt =
+      request.is_internal && transaction.responder.get_principal().access == rpc::Access::node;
+  if (!is_exempt) {
+    CIRRUS_RETURN_IF_ERROR(meter_.admit_operation(
+        request.tenant, request.mutations.get_byte_size() + transaction.feed_growth.byte_count));
+  }
+  return transaction.summary.can_grow ? meter_.check_growth(request.tenant) : Status();
+}
+
 void CommitQueue::add_transaction(TransactionPointer transaction) {
   if (close_error_.has_value()) return transaction->responder.fail(*close_error_);
   const CommitRequest& request = transaction->request;
-  const Metadata& metadata = context_.metadata.get_metadata();
-  const FeedGrowth feed_growth =
-      measure_feed_growth(find_feeds(metadata, request.tenant), request.mutations);
-  transaction->work_bytes = compute_commit_work(request, metadata.get_shards(), feed_growth);
-  const bool is_exempt =
-      request.is_internal && transaction->responder.get_principal().access == rpc::Access::node;
-  Status quota = is_exempt
-                     ? Status()
-                     : meter_.admit_operation(request.tenant, request.mutations.get_byte_size() +
-                                                                  feed_growth.byte_count);
-  if (quota.is_ok() && transaction->summary.can_grow) quota = meter_.check_growth(request.tenant);
-  if (!quota.is_ok()) return transaction->responder.fail(quota.get_error());
-
+  transaction->work_bytes = compute_commit_work(
+      request, context_.metadata.get_metadata().get_shards(), transaction->feed_growth);
   transaction->queue_time = get_time();
   const bool was_ready = has_ready_transactions();
-  transaction->lagging_team = find_lagging_team(request);
-  const bool is_lagging = transaction->lagging_team != kNoTeam;
+  const bool has_lagging_teams = progress_.has_lagging_teams();
+  const bool is_lagging = has_lagging_teams && writes_to_lagging_team(request);
+  transaction->has_lagging_team = is_lagging;
   Policy& policy = is_lagging ? lagging_policy_ : policy_;
   Policy& other_policy = is_lagging ? policy_ : lagging_policy_;
   if (policy.has_capacity(request.tenant, other_policy.get_queued_bytes())) {
     // The tenants of both policies share the proxy and the logs.
-    if (!lag_expiry_times_.empty()) {
+    if (has_lagging_teams) {
       other_policy.get_credits().record_arrival(request.tenant, transaction->work_bytes,
                                                 transaction->queue_time);
     }
@@ -90,11 +89,10 @@ std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCh
   charges.byte_count = selection.work_bytes;
   for (const auto& [index, charge] : selection.charges) {
     const Transaction& transaction = *selection.admitted[index];
-    if (transaction.lagging_team == kNoTeam) {
-      charges.charges_by_team[find_team(transaction.request)].push_back(charge);
-    } else {
-      charges.charges_by_lagging_team[transaction.lagging_team].push_back(charge);
-    }
+    charges
+        .groups[{list_written_teams(context_.metadata.get_metadata(), transaction.request),
+                 transaction.has_lagging_team}]
+        .push_back(charge);
   }
   if (options_.do_retries_go_first) {
     std::ranges::partition(selection.admitted, [](const TransactionPointer& transaction) {
@@ -111,74 +109,49 @@ std::vector<TransactionPointer> CommitQueue::take_batch(Version version, BatchCh
   return std::move(selection.admitted);
 }
 
-// The team of the first key stands for the whole charge.
-TeamId CommitQueue::find_team(const CommitRequest& request) const {
-  if (request.mutations.empty()) return kNoTeam;
-  return find_owner(request.tenant, request.mutations.begin()->key);
-}
-
-TeamId CommitQueue::find_owner(TenantId tenant, BytesView relative_key) const {
-  const Bytes key = make_absolute_key(tenant, relative_key);
-  if (key >= kAbsoluteKeyEnd) return kNoTeam;
-  return context_.metadata.get_metadata().get_shards().find(key).value.owner;
-}
-
-// Returns kNoTeam if `request` writes to no lagging team.
-TeamId CommitQueue::find_lagging_team(const CommitRequest& request) {
-  std::erase_if(lag_expiry_times_, [&](const auto& entry) { return entry.second < get_time(); });
-  if (lag_expiry_times_.empty()) return kNoTeam;
-  for (const MutationView& mutation : request.mutations) {
-    const TeamId team = find_owner(request.tenant, mutation.key);
-    if (lag_expiry_times_.contains(team)) return team;
-  }
-  return kNoTeam;
+bool CommitQueue::writes_to_lagging_team(const CommitRequest& request) const {
+  return std::ranges::any_of(list_written_teams(context_.metadata.get_metadata(), request),
+                             std::bind_front(&TeamProgress::is_lagging, &progress_));
 }
 
 void CommitQueue::release_batch(const BatchCharges& charges, Version version) {
   for (Policy* policy : {&policy_, &lagging_policy_}) {
     policy->get_credits().record_commit_latency(get_time() - charges.start_time);
   }
-  for (const auto& [team, team_charges] : charges.charges_by_team) {
-    tasks_.spawn(refund_when_applied(policy_, team, team_charges, version));
-  }
-  for (const auto& [team, team_charges] : charges.charges_by_lagging_team) {
-    tasks_.spawn(refund_when_applied(lagging_policy_, team, team_charges, version));
+  for (const auto& [group, group_charges] : charges.groups) {
+    const auto& [teams, is_lagging] = group;
+    tasks_.spawn(
+        refund_when_applied(is_lagging ? lagging_policy_ : policy_, teams, group_charges, version));
   }
 }
 
-Task<> CommitQueue::refund_when_applied(Policy& policy, TeamId team, std::vector<Charge> charges,
-                                        Version version) {
+Task<> CommitQueue::refund_when_applied(Policy& policy, std::vector<TeamId> teams,
+                                        std::vector<Charge> charges, Version version) {
   TenantCredits& credits = policy.get_credits();
   const Instant commit_time = get_time();
-  const bool is_team_lagging = meter_.is_team_lagging(team);
-  if (is_team_lagging) lag_expiry_times_[team] = commit_time + kLagLifetime;
   // Asking storage takes messages, which mixed traffic on a healthy team does not need.
-  bool should_ask_storage = is_team_lagging;
+  bool should_ask_storage = false;
   for (const Charge& charge : charges) {
     credits.record_commit(charge, commit_time);
     should_ask_storage |= credits.should_measure_lag(charge.tenant, commit_time);
   }
-  if (should_ask_storage) {
-    CIRRUS_PROBE("a tenant's credit waits for storage");
-    co_await wait_until_applied(context_, team, version, is_team_lagging);
-  }
+  co_await progress_.wait_until_applied(teams, version, should_ask_storage);
 
   const Instant application_time = get_time();
-  // A limit that works keeps the lag below the threshold at which the rate limiter reports it.
-  if (lag_expiry_times_.contains(team) &&
-      application_time - commit_time > options_.max_storage_lag / 4) {
-    lag_expiry_times_[team] = application_time + kLagLifetime;
-  }
-  std::multimap<Instant, Charge> refunds;
+  std::multimap<std::pair<Instant, Instant>, Charge> refunds;
   for (const Charge& charge : charges) {
+    const Instant team_time = progress_.schedule_refund(
+        teams, charge.work_bytes, credits.should_measure_lag(charge.tenant, commit_time));
     const Duration pause = credits.record_application(charge, commit_time, application_time);
-    refunds.emplace(application_time + pause, charge);
+    refunds.emplace(std::pair(team_time, application_time + pause), charge);
   }
-  for (const auto& [refund_time, charge] : refunds) {
+  for (const auto& [times, charge] : refunds) {
+    const auto& [team_time, pause_time] = times;
     while (true) {
-      const Instant pause_end = std::min(refund_time, credits.get_sharing_end(charge.tenant));
-      if (pause_end <= get_time()) break;
-      co_await sleep_for(pause_end - get_time());
+      const Instant refund_time =
+          std::max(team_time, std::min(pause_time, credits.get_sharing_end(charge.tenant)));
+      if (refund_time <= get_time()) break;
+      co_await sleep_for(refund_time - get_time());
     }
     policy.refund_charge(charge, get_time());
     if (has_ready_transactions()) is_filled_.notify_all();

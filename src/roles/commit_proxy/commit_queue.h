@@ -7,6 +7,7 @@
 #include "cluster/quotas/tenant_meter.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/commit_proxy/queue_policy.h"
+#include "roles/commit_proxy/team_progress.h"
 #include "roles/commit_proxy/transaction.h"
 
 namespace cirrus::commit_proxy {
@@ -14,8 +15,8 @@ namespace cirrus::commit_proxy {
 struct BatchCharges {
   Instant start_time;
   size_t byte_count = 0;
-  std::map<TeamId, std::vector<Charge>> charges_by_team;
-  std::map<TeamId, std::vector<Charge>> charges_by_lagging_team;
+  // By the teams that their last commits write to, and by Transaction::has_lagging_team.
+  std::map<std::pair<std::vector<TeamId>, bool>, std::vector<Charge>> groups;
 };
 
 // The valid commits that wait for a batch. Checks their quotas, and does the I/O of a QueuePolicy:
@@ -28,6 +29,10 @@ class CommitQueue {
   // Notifies `is_filled` when has_ready_transactions() has become true.
   CommitQueue(RoleContext context, const CommitProxyOptions& options, Condition& is_filled);
 
+  // Also sets the transaction's `feed_growth`.
+  Status charge_quotas(Transaction& transaction);
+
+  // Requires: charge_quotas() has succeeded.
   void add_transaction(TransactionPointer transaction);
 
   // Removes the transactions of one batch. Refuses those that expire before `version`.
@@ -56,20 +61,18 @@ class CommitQueue {
 
   Instant get_time() const { return context_.runtime.get_time(); }
   void shed_transaction(Transaction& transaction);
-  TeamId find_team(const CommitRequest& request) const;
-  TeamId find_owner(TenantId tenant, BytesView relative_key) const;
-  TeamId find_lagging_team(const CommitRequest& request);
-  Task<> refund_when_applied(Policy& policy, TeamId team, std::vector<Charge> charges,
+  bool writes_to_lagging_team(const CommitRequest& request) const;
+  Task<> refund_when_applied(Policy& policy, std::vector<TeamId> teams, std::vector<Charge> charges,
                              Version version);
 
   RoleContext context_;
   CommitProxyOptions options_;
   Condition& is_filled_;
   TenantMeter meter_;
+  TeamProgress progress_;
   Policy policy_;
   Policy lagging_policy_;
   bool is_lagging_policy_first_ = false;
-  std::map<TeamId, Instant> lag_expiry_times_;
   std::optional<Error> close_error_;
   TaskGroup tasks_;
 };

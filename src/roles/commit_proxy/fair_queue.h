@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <list>
 #include <queue>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -18,38 +20,42 @@ struct TurnCharge {
   size_t max_bytes = SIZE_MAX;
 };
 
-// Keeps each tenant's items in order, and orders the tenants' turns so that they are served at
-// equal rates of charged bytes.
+// Orders the tenants' turns so that they are served at equal rates of charged bytes. A tenant has
+// two subqueues, each in order, which share its turns at equal rates of bytes.
 template <typename Item>
 class FairQueue {
  public:
   explicit FairQueue(TurnCharge charge) : charge_(charge) {}
 
-  void push(TenantId tenant, size_t byte_count, Item item) {
+  void push(TenantId tenant, size_t subqueue_index, size_t byte_count, Item item) {
     if (spare_entries_.empty()) spare_entries_.emplace_back();
     Flow& flow = flows_[tenant];
-    flow.entries.splice(flow.entries.end(), spare_entries_, spare_entries_.begin());
-    flow.entries.back() = {byte_count, std::move(item)};
+    std::list<Entry>& entries = flow.subqueues.at(subqueue_index);
+    entries.splice(entries.end(), spare_entries_, spare_entries_.begin());
+    entries.back() = {byte_count, std::move(item)};
     flow.queued_bytes += byte_count;
     queued_bytes_ += byte_count;
   }
 
-  // Returns the tenant's oldest item, or null.
-  const Item* find_first(TenantId tenant) const {
+  // Returns the oldest item of the subqueue, or null.
+  const Item* find_first(TenantId tenant, size_t subqueue_index) const {
     const auto flow = flows_.find(tenant);
-    return flow == flows_.end() ? nullptr : &flow->second.entries.front().item;
+    if (flow == flows_.end()) return nullptr;
+    const std::list<Entry>& entries = flow->second.subqueues.at(subqueue_index);
+    return entries.empty() ? nullptr : &entries.front().item;
   }
 
-  // Requires: the tenant has an item, and no scheduled turn.
-  Item pop(TenantId tenant) {
+  // Requires: the subqueue has an item, and the tenant no scheduled turn.
+  Item pop(TenantId tenant, size_t subqueue_index) {
     const auto position = flows_.find(tenant);
     Flow& flow = position->second;
-    Entry entry = std::move(flow.entries.front());
-    spare_entries_.splice(spare_entries_.begin(), flow.entries, flow.entries.begin());
+    std::list<Entry>& entries = flow.subqueues.at(subqueue_index);
+    Entry entry = std::move(entries.front());
+    spare_entries_.splice(spare_entries_.begin(), entries, entries.begin());
     if (spare_entries_.size() > kMaxSpareEntryCount) spare_entries_.pop_back();
     flow.queued_bytes -= entry.byte_count;
     queued_bytes_ -= entry.byte_count;
-    if (flow.entries.empty()) flows_.erase(position);
+    if (flow.subqueues[0].empty() && flow.subqueues[1].empty()) flows_.erase(position);
     return std::move(entry.item);
   }
 
@@ -59,23 +65,29 @@ class FairQueue {
     const auto flow = flows_.find(tenant);
     if (flow == flows_.end() || std::exchange(flow->second.has_turn, true)) return;
     const size_t charged_bytes =
-        std::clamp(flow->second.entries.front().byte_count, charge_.min_bytes, charge_.max_bytes);
+        std::clamp(flow->second.get_next_entry().byte_count, charge_.min_bytes, charge_.max_bytes);
     turns_.emplace(current_tag_ + charged_bytes, tenant);
   }
 
   bool has_turns() const { return !turns_.empty(); }
 
-  // Requires: has_turns().
-  TenantId take_turn() {
+  // Returns the tenant and the index of its subqueue. Requires: has_turns().
+  std::pair<TenantId, size_t> take_turn() {
     const auto [finish_tag, tenant] = turns_.top();
     turns_.pop();
     current_tag_ = std::max(current_tag_, finish_tag);
-    flows_.at(tenant).has_turn = false;
-    return tenant;
+    Flow& flow = flows_.at(tenant);
+    flow.has_turn = false;
+    const size_t index = flow.choose_subqueue();
+    const auto byte_count = static_cast<int64_t>(flow.get_next_entry().byte_count);
+    flow.balance_bytes = flow.subqueues.at(1 - index).empty()
+                             ? 0
+                             : flow.balance_bytes + (index == 0 ? byte_count : -byte_count);
+    return {tenant, index};
   }
 
   // Both require has_turns(). A skipped turn keeps its rank, and returns with restore_turns().
-  const Item& get_next_item() const { return *find_first(turns_.top().second); }
+  const Item& get_next_item() const { return flows_.at(turns_.top().second).get_next_entry().item; }
   void skip_turn() {
     skipped_turns_.push_back(turns_.top());
     turns_.pop();
@@ -88,7 +100,7 @@ class FairQueue {
   std::vector<Item> take_all_items() {
     std::vector<Item> items;
     for (auto& [tenant, flow] : flows_) {
-      for (Entry& entry : flow.entries) items.push_back(std::move(entry.item));
+      for (Entry& entry : flow.subqueues | std::views::join) items.push_back(std::move(entry.item));
     }
     *this = FairQueue(charge_);
     return items;
@@ -109,9 +121,16 @@ class FairQueue {
   };
 
   struct Flow {
-    std::list<Entry> entries;  // Never empty.
+    std::array<std::list<Entry>, 2> subqueues;  // At least one has an entry.
     size_t queued_bytes = 0;
+    // The bytes served from subqueue 0, less those from subqueue 1, while both had entries.
+    int64_t balance_bytes = 0;
     bool has_turn = false;
+
+    size_t choose_subqueue() const {
+      return subqueues[0].empty() || (balance_bytes > 0 && !subqueues[1].empty()) ? 1 : 0;
+    }
+    const Entry& get_next_entry() const { return subqueues.at(choose_subqueue()).front(); }
   };
 
   using Turn = std::pair<uint64_t, TenantId>;

@@ -1,8 +1,11 @@
 #include "roles/commit_proxy/feed_writer.h"
 
+#include <boost/endian/conversion.hpp>
+
 #include "base/probe.h"
 #include "protocol/feed_rows.h"
 #include "protocol/prefix_range.h"
+#include "roles/commit_proxy/written_teams.h"
 
 namespace cirrus::commit_proxy {
 namespace {
@@ -24,7 +27,21 @@ bool has_versionstamp_in_prefix(const MutationView& mutation, BytesView prefix) 
   return offset < prefix.size() && prefix.starts_with(mutation.key.substr(0, offset));
 }
 
+// `range` is that of the feed's prefix. The key may still lack its versionstamp.
+std::optional<MutationView> find_change(const MutationView& mutation, const FeedInfo& feed,
+                                        const KeyRange& range) {
+  return has_versionstamp_in_prefix(mutation, feed.prefix) ? mutation
+                                                           : clip_mutation(mutation, range);
+}
+
 }  // namespace
+
+bool has_feed_change(const FeedInfo& feed, const MutationList& mutations) {
+  const KeyRange range = make_prefix_range(feed.prefix);
+  return std::ranges::any_of(mutations, [&](const MutationView& mutation) {
+    return find_change(mutation, feed, range).has_value();
+  });
+}
 
 FeedGrowth measure_feed_growth(std::span<const FeedInfo> feeds, const MutationList& mutations) {
   // The tenant's prefix, the fixed parts of the key, and the type and the sizes in the value.
@@ -33,47 +50,82 @@ FeedGrowth measure_feed_growth(std::span<const FeedInfo> feeds, const MutationLi
   for (const FeedInfo& feed : feeds) {
     const KeyRange range = make_prefix_range(feed.prefix);
     for (const MutationView& mutation : mutations) {
-      const std::optional<MutationView> change = has_versionstamp_in_prefix(mutation, feed.prefix)
-                                                     ? mutation
-                                                     : clip_mutation(mutation, range);
+      const std::optional<MutationView> change = find_change(mutation, feed, range);
       if (!change.has_value()) continue;
-      ++growth.row_count;
-      growth.byte_count +=
+      const size_t byte_count =
           kRowOverheadBytes + feed.name.size() + change->key.size() + change->value.size();
+      ++growth.row_count;
+      growth.byte_count += byte_count;
+      if (can_grow(mutation.type)) growth.written_byte_count += byte_count;
     }
   }
   return growth;
 }
 
-void FeedWriter::add_changes(TenantId tenant, uint16_t batch_index, const MutationList& mutations) {
+void FeedWriter::add_changes(TenantId tenant, uint16_t batch_index, const MutationList& mutations,
+                             FullTeamBudget* budget) {
   for (const FeedInfo& feed : find_feeds(metadata_, tenant)) {
     CIRRUS_ASSERT(feed.start_version < version_);
-    const KeyRange range = make_prefix_range(feed.prefix);
-    const FeedKeys keys(feed.name);
+    if (!has_feed_change(feed, mutations)) continue;
     const Bytes versionstamp = make_versionstamp(version_, batch_index);
-    uint32_t change_count = 0;
-    Bytes value;
-    for (const MutationView& mutation : mutations) {
-      const std::optional<MutationView> change = clip_mutation(mutation, range);
-      if (!change.has_value()) continue;
-      const Bytes key = make_absolute_key(
-          tenant, keys.make_change_key(make_position(versionstamp, change_count++)));
-      value.clear();
-      Writer writer(value);
-      change->encode(writer);
-      record_.add_mutation(metadata_.get_shards().find(key).value, {MutationType::set, key, value});
+    Head& head = heads_[{tenant, feed.name}];
+    if (budget == nullptr || reserve_space(tenant, feed, mutations, *budget)) {
+      const uint32_t change_count = add_change_rows(tenant, feed, versionstamp, mutations);
+      head.position = make_position(versionstamp, change_count - 1);
+    } else {
+      CIRRUS_PROBE("a feed on a full team omits changes");
+      const size_t change_count = measure_feed_growth({&feed, 1}, mutations).row_count;
+      head.omitted_position = head.position = make_position(versionstamp, change_count - 1);
     }
-    if (change_count > 0)
-      heads_[{tenant, feed.name}] = make_position(versionstamp, change_count - 1);
   }
 }
 
+bool FeedWriter::reserve_space(TenantId tenant, const FeedInfo& feed, const MutationList& mutations,
+                               FullTeamBudget& budget) const {
+  const TeamId team = find_feed_team(metadata_, tenant, feed);
+  if (!refuses_growth(metadata_, team, tenant)) return true;
+  if (!budget.can_record_changes(team, version_)) return false;
+  budget.charge_bytes(team, version_, measure_feed_growth({&feed, 1}, mutations).byte_count);
+  return true;
+}
+
+uint32_t FeedWriter::add_change_rows(TenantId tenant, const FeedInfo& feed, BytesView versionstamp,
+                                     const MutationList& mutations) {
+  const KeyRange range = make_prefix_range(feed.prefix);
+  Bytes key = make_absolute_key(tenant, FeedKeys(feed.name).make_change_key(versionstamp));
+  const size_t index_offset = key.size();
+  const Shard* shard = nullptr;
+  BytesView shard_end;
+  uint32_t change_count = 0;
+  Bytes value;
+  for (const MutationView& mutation : mutations) {
+    const std::optional<MutationView> change = clip_mutation(mutation, range);
+    if (!change.has_value()) continue;
+    key.resize(index_offset);
+    Writer(key).write_fixed(boost::endian::native_to_big(change_count++));
+    if (shard == nullptr || key >= shard_end) {
+      const auto entry = metadata_.get_shards().find(key);
+      shard = &entry.value;
+      shard_end = entry.end;
+    }
+    value.clear();
+    Writer writer(value);
+    change->encode(writer);
+    record_.add_mutation(*shard, {MutationType::set, key, value});
+  }
+  return change_count;
+}
+
 void FeedWriter::advance_heads(int64_t service_second) {
-  for (const auto& [feed, position] : heads_) {
+  for (const auto& [feed, head] : heads_) {
     CIRRUS_PROBE("a batch adds changes to a feed");
-    const FeedKeys keys(feed.second);
-    add_rows(feed.first, {{MutationType::set, keys.make_second_key(service_second), position},
-                          {MutationType::set, keys.get_head_key(), position}});
+    const auto& [tenant, name] = feed;
+    if (!head.omitted_position.empty()) {
+      trim_feed({tenant, std::string(name), head.omitted_position, service_second});
+    }
+    const FeedKeys keys(name);
+    add_rows(tenant, {{MutationType::set, keys.make_second_key(service_second), head.position},
+                      {MutationType::set, keys.get_head_key(), head.position}});
   }
 }
 

@@ -7,7 +7,9 @@
 #include <span>
 
 #include "protocol/feed_messages.h"
+#include "roles/commit_proxy/full_team_budget.h"
 #include "roles/commit_proxy/record_builder.h"
+#include "roles/commit_proxy/transaction.h"
 
 namespace cirrus::commit_proxy {
 
@@ -18,12 +20,7 @@ inline std::span<const FeedInfo> find_feeds(const Metadata& metadata, TenantId t
   return info == nullptr ? std::span<const FeedInfo>() : info->feeds;
 }
 
-// Upper bounds on the changes that a transaction adds to feeds.
-struct FeedGrowth {
-  size_t row_count = 0;
-  size_t byte_count = 0;  // Of their keys and values.
-};
-
+bool has_feed_change(const FeedInfo& feed, const MutationList& mutations);
 FeedGrowth measure_feed_growth(std::span<const FeedInfo> feeds, const MutationList& mutations);
 
 // Adds the feeds' rows of one version to its record.
@@ -34,7 +31,10 @@ class FeedWriter {
       : metadata_(metadata), version_(version), record_(record) {}
 
   // Requires: `mutations` have no versionstamps left, and `batch_index` increases with each call.
-  void add_changes(TenantId tenant, uint16_t batch_index, const MutationList& mutations);
+  // A feed whose team refuses growth and has used up `budget` is instead trimmed through these
+  // changes. `budget` may be null if no team refuses growth.
+  void add_changes(TenantId tenant, uint16_t batch_index, const MutationList& mutations,
+                   FullTeamBudget* budget);
 
   // Call it after the last add_changes().
   void advance_heads(int64_t service_second);
@@ -47,12 +47,22 @@ class FeedWriter {
   void trim_feed(const FeedTrim& trim);
 
  private:
+  struct Head {
+    Bytes position;
+    Bytes omitted_position;  // Of the last change that has no row; empty if there is none.
+  };
+
+  bool reserve_space(TenantId tenant, const FeedInfo& feed, const MutationList& mutations,
+                     FullTeamBudget& budget) const;
+  // Returns the number of changes.
+  uint32_t add_change_rows(TenantId tenant, const FeedInfo& feed, BytesView versionstamp,
+                           const MutationList& mutations);
   void add_rows(TenantId tenant, std::initializer_list<MutationView> mutations);
 
   const Metadata& metadata_;
   Version version_;
   RecordBuilder& record_;
-  absl::btree_map<std::pair<TenantId, std::string_view>, Bytes> heads_;  // By feed.
+  absl::btree_map<std::pair<TenantId, std::string_view>, Head> heads_;  // By feed.
 };
 
 }  // namespace cirrus::commit_proxy

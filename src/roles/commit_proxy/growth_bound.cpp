@@ -1,89 +1,149 @@
 #include "roles/commit_proxy/growth_bound.h"
 
-#include <array>
+#include "base/checksum.h"
+#include "protocol/key_space.h"
+#include "protocol/stored_value.h"
 
 namespace cirrus::commit_proxy {
 namespace {
 
-constexpr size_t kMaxReadCount = 1024;
-constexpr size_t kMaxCountedRowCount = 16'384;
-// A transaction that only inserts is refused after this many reads.
-constexpr size_t kMaxConsecutiveMissCount = 32;
+constexpr size_t kVersionstampOffsetBytes = sizeof(uint32_t);
 
-// In the order of the reads. Atomic operations are last, because a counted row can conflict.
-enum Effect : uint8_t { removal, replacement, update, effect_count };
+// An append lowers the bound only by its key, although storage loads the whole value. So the rows
+// of atomic operations are measured only until they exceed the written bytes by this much.
+constexpr int64_t kMaxExtraUpdatedBytes = 4 * kMebibyte;
 
-Effect get_effect(MutationType type) {
-  if (!can_grow(type)) return removal;
-  const bool is_set = type == MutationType::set || type == MutationType::set_versionstamped_value;
-  return is_set ? replacement : update;
-}
+size_t get_header_bytes(bool has_header) { return has_header ? kDeadlineHeaderBytes : 0; }
 
 }  // namespace
 
-GrowthBound::GrowthBound(const MutationList& mutations) : mutations_(mutations) {
-  std::array<std::vector<MutationView>, effect_count> mutations_by_effect;
-  for (const MutationView& mutation : mutations) {
-    if (can_grow(mutation.type))
-      growth_bytes_ += std::ssize(mutation.key) + std::ssize(mutation.value);
-    if (mutation.type == MutationType::set_versionstamped_key) continue;
-    std::vector<MutationView>& candidates = mutations_by_effect.at(get_effect(mutation.type));
-    if (candidates.size() < kMaxReadCount) candidates.push_back(mutation);
+void GrowthBound::RowEffect::apply_mutation(const MutationView& mutation, bool has_deadline) {
+  using enum MutationType;
+  const size_t size = mutation.value.size();
+  const bool needs_header = has_deadline || mutation.value.starts_with(kDeadlineMarker);
+  switch (mutation.type) {
+    case clear:
+      *this = make_removal();
+      return;
+    case compare_and_clear:
+      if (keeps_value && !is_written) compared_value = mutation.value;
+      return;
+    case set:
+    case set_versionstamped_key:
+      *this = {true, false, false, needs_header, size};
+      return;
+    case set_versionstamped_value:
+      *this = {true, false, false, needs_header, size - kVersionstampOffsetBytes};
+      return;
+    case append_if_fits:
+      added_bytes += size;
+      min_bytes += size;
+      break;
+    case byte_min:
+    case byte_max:
+      min_bytes = std::max(min_bytes, size);
+      break;
+    default:  // An integer operation gives the value the size of its operand.
+      keeps_value = false;
+      added_bytes = min_bytes = size;
   }
-  for (const std::vector<MutationView>& candidates : mutations_by_effect) {
-    for (const MutationView& mutation : candidates) {
-      KeyRange range = mutation.type == MutationType::clear_range
-                           ? KeyRange{Bytes(mutation.key), Bytes(mutation.value)}
-                           : make_single_key_range(mutation.key);
-      if (!range.is_empty()) reads_.push_back({mutation, std::move(range)});
+  is_written = true;
+  has_header |= needs_header;
+}
+
+GrowthBound::Kind GrowthBound::RowEffect::get_kind() const {
+  if (!is_written) return Kind::removal;
+  return keeps_header ? Kind::update : Kind::replacement;
+}
+
+int64_t GrowthBound::compute_row_bytes(BytesView key, const RowEffect& effect,
+                                       const RowSizes& stored) const {
+  const bool is_stored =
+      stored.byte_count > 0 &&
+      !(effect.compared_value.has_value() &&
+        compute_checksum(*effect.compared_value, checksum_seed_) == stored.value_checksum);
+  const bool keeps_value = is_stored && effect.keeps_value;
+  if (!keeps_value && !effect.is_written) return 0;
+  const size_t kept_bytes =
+      keeps_value ? stored.byte_count - key.size() - get_header_bytes(stored.has_header) : 0;
+  const size_t value_bytes =
+      std::min(std::max(kept_bytes + effect.added_bytes, effect.min_bytes), kMaxValueBytes);
+  const bool has_header =
+      effect.has_header || (is_stored && effect.keeps_header && stored.has_header);
+  return static_cast<int64_t>(key.size() + get_header_bytes(has_header) + value_bytes);
+}
+
+void GrowthBound::add_mutation(const MutationView& mutation, bool has_deadline) {
+  CIRRUS_ASSERT(!next_range_.has_value());
+  if (mutation.type == MutationType::clear_range) {
+    for (auto entry = effects_.lower_bound(mutation.key);
+         entry != effects_.end() && entry->first < mutation.value; entry = effects_.erase(entry)) {
+      written_bytes_ -= compute_row_bytes(entry->first, entry->second, {});
     }
+    return cleared_.assign({Bytes(mutation.key), Bytes(mutation.value)}, true);
   }
+  if (mutation.type == MutationType::set_versionstamped_key) {
+    RowEffect effect;
+    effect.apply_mutation(mutation, has_deadline);
+    written_bytes_ += compute_row_bytes(mutation.key.substr(kVersionstampOffsetBytes), effect, {});
+    return;
+  }
+  RowEffect& effect = effects_[mutation.key];
+  written_bytes_ -= compute_row_bytes(mutation.key, effect, {});
+  effect.apply_mutation(mutation, has_deadline);
+  written_bytes_ += compute_row_bytes(mutation.key, effect, {});
 }
 
 std::optional<GrowthBound::Read> GrowthBound::take_read() {
-  if (growth_bytes_ <= 0 || reads_.empty() || read_count_ == kMaxReadCount ||
-      counted_keys_.size() >= kMaxCountedRowCount ||
-      consecutive_miss_count_ >= kMaxConsecutiveMissCount) {
-    return std::nullopt;
+  if (!returned_reads_.empty()) {
+    Read read = std::move(returned_reads_.front());
+    returned_reads_.pop_front();
+    return read;
   }
-  ++read_count_;
-  Read read = std::move(reads_.front());
-  reads_.pop_front();
-  return read;
+  if (!next_range_.has_value()) {
+    next_range_ = cleared_.begin();
+    next_effect_ = effects_.begin();
+  }
+  while (*next_range_ != cleared_.end()) {
+    const auto entry = **next_range_;
+    ++*next_range_;
+    if (entry.value) return Read{entry.get_range(), true};
+  }
+  if (updated_stored_bytes_ > written_bytes_ + kMaxExtraUpdatedBytes) return std::nullopt;
+  while (next_kind_ != Kind::none) {
+    if (next_effect_ == effects_.end()) {
+      next_kind_ = static_cast<Kind>(static_cast<uint8_t>(next_kind_) + 1);
+      next_effect_ = effects_.begin();
+      continue;
+    }
+    const auto& [key, effect] = *next_effect_++;
+    // The read of a cleared range counts all its stored rows.
+    if (effect.get_kind() == next_kind_ && !cleared_.find(key).value) {
+      return Read{make_single_key_range(key)};
+    }
+  }
+  return std::nullopt;
 }
 
-void GrowthBound::apply_reply(Read read, BytesView end_key, const GetRangeReply& reply) {
-  std::optional<KeyRange> counted_range;
-  BytesView last_key;
-  for (const auto& [key, value] : reply.rows) {
-    last_key = key;
-    if (growth_bytes_ <= 0) break;
-    const size_t freed_bytes = compute_freed_bytes(read.mutation, key, value);
-    if (freed_bytes == 0 || !counted_keys_.emplace(key).second) continue;
-    growth_bytes_ -= static_cast<int64_t>(freed_bytes);
-    if (!counted_range.has_value()) counted_range = KeyRange{Bytes(key), {}};
-    counted_range->end = get_key_after(key);
+void GrowthBound::apply_sizes(const Read& read, const RowSizes& sizes) {
+  const auto stored_bytes = static_cast<int64_t>(sizes.byte_count);
+  int64_t row_bytes = 0;
+  int64_t freed_bytes = stored_bytes;
+  if (!read.is_cleared_range) {
+    const BytesView key = read.range.begin;
+    const RowEffect& effect = effects_.at(key);
+    row_bytes = compute_row_bytes(key, effect, sizes);
+    freed_bytes += compute_row_bytes(key, effect, {}) - row_bytes;
+    if (effect.get_kind() == Kind::update) updated_stored_bytes_ += stored_bytes;
   }
-  consecutive_miss_count_ = counted_range.has_value() ? 0 : consecutive_miss_count_ + 1;
-  if (counted_range.has_value()) counted_ranges_.push_back(*std::move(counted_range));
-  read.range.begin = reply.has_more ? get_key_after(last_key) : Bytes(end_key);
-  if (!read.range.is_empty()) reads_.push_front(std::move(read));
-}
-
-size_t GrowthBound::compute_freed_bytes(const MutationView& mutation, BytesView key,
-                                        BytesView value) const {
-  if (mutation.type == MutationType::compare_and_clear) {
-    // Another mutation could change the value before the comparison.
-    const auto writes_key = [&](const MutationView& other) {
-      return other.key == key && can_grow(other.type);
-    };
-    const bool is_cleared = value == mutation.value && mutations_.size() <= kMaxReadCount &&
-                            std::ranges::none_of(mutations_, writes_key);
-    return is_cleared ? key.size() + value.size() : 0;
+  if (sizes.has_more && sizes.counted_range.end < read.range.end) {
+    return_read({{sizes.counted_range.end, read.range.end}, true});
   }
-  if (get_effect(mutation.type) != update) return key.size() + value.size();
-  if (mutation.type == MutationType::append_if_fits) return key.size();
-  return key.size() + std::min(value.size(), mutation.value.size());
+  CIRRUS_ASSERT(freed_bytes >= 0);
+  if (freed_bytes == 0) return;
+  freed_bytes_ += freed_bytes;
+  removes_stored_row_ |= row_bytes == 0;
+  counted_ranges_.push_back(sizes.counted_range.is_empty() ? read.range : sizes.counted_range);
 }
 
 }  // namespace cirrus::commit_proxy

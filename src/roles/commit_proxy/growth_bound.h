@@ -1,46 +1,77 @@
 #pragma once
 
-#include <deque>
-#include <set>
+#include <absl/container/btree_map.h>
 
-#include "protocol/storage_messages.h"
-#include "roles/commit_proxy/transaction.h"
+#include <deque>
+
+#include "base/range_map.h"
+#include "protocol/row_size_messages.h"
 
 namespace cirrus::commit_proxy {
 
-// An upper bound on the bytes that some mutations add to their tenant. It starts at the size of all
-// written keys and values, and falls with each stored row that a mutation removes or replaces.
+// An upper bound on the bytes that a commit's mutations add to the rows of their tenant. It starts
+// at the size that they leave in an empty tenant, and falls with each stored row that they remove
+// or replace.
 //
 // Invariant: the bound holds for as long as no row in get_counted_ranges() changes.
 class GrowthBound {
  public:
-  // The keys of `mutation` that have yet to be read.
+  // Keys whose stored rows have yet to be measured.
   struct Read {
-    MutationView mutation;
     KeyRange range;
+    bool is_cleared_range = false;  // Otherwise `range` is one written key.
   };
 
-  // `mutations` must outlive this object.
-  explicit GrowthBound(const MutationList& mutations);
+  // See MeasureRowsRequest::checksum_seed.
+  explicit GrowthBound(uint64_t checksum_seed) : checksum_seed_(checksum_seed) {}
 
-  // Returns nothing once the bound is not positive, or further reads are unlikely to lower it.
+  // Call it for each mutation in order, before the first read. Their bytes must outlive this
+  // object.
+  void add_mutation(const MutationView& mutation, bool has_deadline);
+
+  // Removals come first, and atomic operations last, because a counted row can conflict.
   std::optional<Read> take_read();
+  // Makes `read`, or the unmeasured part of it, the next one again.
+  void return_read(Read read) { returned_reads_.push_front(std::move(read)); }
+  void apply_sizes(const Read& read, const RowSizes& sizes);
 
-  // `reply` has the rows from the begin of `read`, and extends at most to `end_key`.
-  void apply_reply(Read read, BytesView end_key, const GetRangeReply& reply);
-
-  CheckedGrowth get_growth() const { return {growth_bytes_, !counted_keys_.empty()}; }
+  int64_t get_max_bytes() const { return written_bytes_ - freed_bytes_; }
+  bool removes_stored_row() const { return removes_stored_row_; }
   const std::vector<KeyRange>& get_counted_ranges() const { return counted_ranges_; }
 
  private:
-  size_t compute_freed_bytes(const MutationView& mutation, BytesView key, BytesView value) const;
+  enum class Kind : uint8_t { removal, replacement, update, none };
 
-  const MutationList& mutations_;
-  int64_t growth_bytes_ = 0;
-  std::deque<Read> reads_;
-  size_t read_count_ = 0;
-  size_t consecutive_miss_count_ = 0;
-  std::set<Bytes> counted_keys_;
+  // What all mutations of one key make of its row.
+  struct RowEffect {
+    bool is_written = false;  // Whether a row results even if none is stored.
+    bool keeps_value = true;
+    bool keeps_header = true;
+    bool has_header = false;
+    // The value has `added_bytes` beyond the kept ones, and at least `min_bytes`.
+    size_t added_bytes = 0;
+    size_t min_bytes = 0;
+    std::optional<BytesView> compared_value;  // Of a compare_and_clear that no write precedes.
+
+    void apply_mutation(const MutationView& mutation, bool has_deadline);
+    Kind get_kind() const;
+  };
+
+  static constexpr RowEffect make_removal() { return {false, false, false}; }
+  int64_t compute_row_bytes(BytesView key, const RowEffect& effect, const RowSizes& stored) const;
+
+  uint64_t checksum_seed_;
+  absl::btree_map<BytesView, RowEffect> effects_;
+  RangeMap<bool> cleared_{"\xff\xff"};
+  int64_t written_bytes_ = 0;
+  int64_t freed_bytes_ = 0;
+
+  std::deque<Read> returned_reads_;
+  std::optional<RangeMap<bool>::Iterator> next_range_;
+  Kind next_kind_ = Kind::removal;
+  absl::btree_map<BytesView, RowEffect>::const_iterator next_effect_;
+  int64_t updated_stored_bytes_ = 0;
+  bool removes_stored_row_ = false;
   std::vector<KeyRange> counted_ranges_;
 };
 

@@ -12,7 +12,7 @@ ProxyState::ProxyState(const CommitProxyOptions& options, const GenerationLayout
       generation_(layout.generation),
       proxy_index_(proxy_index),
       pacer_(options.pacing, layout.roles.commit_proxies.size(), generation_.log_groups.size()),
-      growth_budget_(layout.roles.commit_proxies.size()),
+      budgets_(layout.roles.commit_proxies.size()),
       committed_version_(generation_.start_version) {
   if (proxy_index == 0) maintenance_.emplace(options);
 }
@@ -48,7 +48,7 @@ SubmitBatchMessage ProxyState::submit_batch(std::vector<Commit> commits, size_t 
   SubmitBatchMessage submission{.proxy_index = proxy_index_,
                                 .is_contended = conflicts_.is_contended(),
                                 .can_defer_blind_writes = true};
-  const Admission admission(metadata_, view, last_grant_, growth_budget_, quota_tolerance_);
+  const Admission admission(metadata_, view, last_grant_, budgets_);
   submitted_batches_.push_back({Batch(std::move(commits), admission, submission), work_bytes, now});
   open_bytes_ += work_bytes;
   pacer_.record_batch_start(now);
@@ -85,9 +85,9 @@ void ProxyState::apply_batch_grant(const BatchGrant& event, const ClusterView& v
     maintenance_->write(metadata_, view.state, version, now, record);
   }
   write_feed_trims(view, version, record);
-  BatchDecision decision = batch.apply_grant(
-      event, Admission(metadata_, view, event.grant, growth_budget_, quota_tolerance_),
-      get_outcome_bucket(proxy_index_), timestamp_, record);
+  BatchDecision decision =
+      batch.apply_grant(event, Admission(metadata_, view, event.grant, budgets_),
+                        get_outcome_bucket(proxy_index_), timestamp_, record);
   append_record(event.grant, std::move(record));
   for (GroupAppend& append : std::span(output_.appends).last(generation_.log_groups.size())) {
     append.is_awaited = true;

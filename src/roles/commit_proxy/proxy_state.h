@@ -78,6 +78,7 @@ class ProxyState {
     return std::max(last_grant_.version, committed_version_) + 1;
   }
   const Metadata& get_metadata() const { return metadata_; }
+  const QuotaTolerance& get_quota_tolerance() const { return budgets_.quotas; }
   Version get_committed_version() const { return committed_version_; }
   // The session reports every commit through this version.
   Version get_watched_version() const { return watched_version_; }
@@ -108,8 +109,7 @@ class ProxyState {
   Generation generation_;
   uint32_t proxy_index_;
   BatchPacer pacer_;
-  PausedGrowthBudget growth_budget_;
-  QuotaTolerance quota_tolerance_;
+  GrowthBudgets budgets_;
   std::optional<Maintenance> maintenance_;  // Only in the first proxy.
   Metadata metadata_;                       // With every delta that the session has delivered.
   std::vector<FeedTrim> feed_trims_;

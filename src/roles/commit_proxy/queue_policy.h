@@ -12,10 +12,11 @@ namespace cirrus::commit_proxy {
 
 // Decides, without I/O, which commits enter each batch and which are shed.
 //
-// - Order: the tenants that have credit take fair turns.
+// - Order: the tenants that have credit take fair turns. A tenant's commits with reads and its
+//   blind writes share those turns, so neither waits behind a backlog of the other.
 // - One commit of a batch may have `is_first_in_batch`. A further one delays only its own tenant.
 // - Shedding: a commit is shed only for the backlog of its own tenant, when that is too large or
-//   too old. A tenant's first commit is never shed, because its retry would wait as long.
+//   too old. The first commit of each kind is never shed, because its retry would wait as long.
 //
 // A `Commit` points to an object with `request`, `work_bytes` and `queue_time`.
 template <typename Commit>
@@ -51,7 +52,8 @@ class QueuePolicy {
     const size_t work_bytes = commit->work_bytes;
     const Instant now = commit->queue_time;
     credits_.record_arrival(tenant, work_bytes, now);
-    queue_.push(tenant, work_bytes, std::move(commit));
+    const size_t subqueue_index = get_subqueue_index(commit);
+    queue_.push(tenant, subqueue_index, work_bytes, std::move(commit));
     schedule_tenant(tenant, now);
   }
 
@@ -59,9 +61,11 @@ class QueuePolicy {
   // transfers the data again, so it should not come earlier. Requires: !has_capacity().
   void shed_after_backlog(Commit commit) {
     const TenantId tenant = commit->request.tenant;
+    size_t subqueue_index = get_subqueue_index(commit);
+    if (queue_.find_first(tenant, subqueue_index) == nullptr) subqueue_index = 1 - subqueue_index;
     std::ignore = std::exchange(commit->request, {tenant});
     commit->work_bytes = kFreedCommitWork;
-    queue_.push(tenant, kFreedCommitWork, std::move(commit));
+    queue_.push(tenant, subqueue_index, kFreedCommitWork, std::move(commit));
   }
 
   bool has_ready_commits() const { return queue_.has_turns(); }
@@ -74,18 +78,19 @@ class QueuePolicy {
         queue_.skip_turn();
         continue;
       }
-      const TenantId tenant = queue_.take_turn();
-      Commit commit = queue_.pop(tenant);
+      const auto [tenant, subqueue_index] = queue_.take_turn();
+      Commit commit = queue_.pop(tenant, subqueue_index);
+      CIRRUS_ASSERT(commit->work_bytes != kFreedCommitWork);
       if (commit->request.expiry_version < min_version) {
         selection.expired.push_back(std::move(commit));
       } else {
         admit_commit(std::move(commit), now, selection);
       }
-      const Commit* next = queue_.find_first(tenant);
-      for (; next != nullptr && should_shed(*next, now); next = queue_.find_first(tenant)) {
-        selection.shed.push_back(queue_.pop(tenant));
+      while (const Commit* next = queue_.find_first(tenant, subqueue_index)) {
+        if (!should_shed(*next, now)) break;
+        selection.shed.push_back(queue_.pop(tenant, subqueue_index));
       }
-      if (next != nullptr) schedule_tenant(tenant, now);
+      if (queue_.get_queued_bytes(tenant) > 0) schedule_tenant(tenant, now);
     }
     queue_.restore_turns();
     return selection;
@@ -104,6 +109,10 @@ class QueuePolicy {
 
  private:
   static constexpr size_t kFreedCommitWork = 0;
+
+  static size_t get_subqueue_index(const Commit& commit) {
+    return commit->request.read_ranges.empty() ? 1 : 0;
+  }
 
   void schedule_tenant(TenantId tenant, Instant now) {
     if (credits_.has_credit(tenant, now)) queue_.schedule_turn(tenant);

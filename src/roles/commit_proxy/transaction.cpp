@@ -103,7 +103,7 @@ Result<RequestSummary> validate_request(const CommitRequest& request,
     if (mutation.type == MutationType::set_versionstamped_key) ++summary.versionstamped_key_count;
     summary.has_value_headers |= mutation.value.starts_with(kDeadlineMarker) ||
                                  mutation.type == MutationType::set_versionstamped_value;
-    summary.can_grow |= can_grow(mutation.type);
+    (can_grow(mutation.type) ? summary.can_grow : summary.can_remove) = true;
   }
   if (content_bytes > kMaxTransactionBytes) {
     return make_error(ErrorCode::transaction_too_large,

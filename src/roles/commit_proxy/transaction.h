@@ -9,8 +9,20 @@ namespace cirrus::commit_proxy {
 
 // The result of a GrowthChecker.
 struct CheckedGrowth {
-  int64_t max_bytes = 0;  // Negative if the transaction frees space.
+  int64_t max_bytes = 0;   // Of the tenant's own rows. Negative if the transaction frees space.
+  int64_t feed_bytes = 0;  // See FeedGrowth::written_byte_count.
   bool changes_stored_row = false;
+  bool removes_stored_row = false;
+  TeamId sole_team = kNoTeam;  // Set if one team has all the written and counted rows.
+
+  bool is_move() const { return removes_stored_row && max_bytes <= 0; }
+};
+
+// Upper bounds on the changes that a transaction adds to feeds.
+struct FeedGrowth {
+  size_t row_count = 0;
+  size_t byte_count = 0;          // Of their keys and values.
+  size_t written_byte_count = 0;  // The part for mutations that can grow.
 };
 
 // What validation learns about a request.
@@ -19,6 +31,7 @@ struct RequestSummary {
   uint32_t versionstamped_key_count = 0;
   bool has_versionstamps = false;
   bool can_grow = false;  // False if every mutation only removes data.
+  bool can_remove = false;
   // Whether the reduction has covered the versionstamped keys with write conflict ranges.
   bool are_versionstamped_keys_listed = false;
   // Whether the client sent no read conflict range, so that any is the GrowthChecker's.
@@ -30,7 +43,7 @@ struct RequestSummary {
   // Only a restore may send either, so both need a staging tenant.
   bool has_reserved_writes = false;
   bool has_absolute_deadlines = false;
-  std::optional<CheckedGrowth> growth;  // Set if the tenant was over its storage quota on arrival.
+  std::optional<CheckedGrowth> growth;  // Set if a GrowthChecker has measured it.
 };
 
 // Checks all that does not depend on the commit version or the metadata.
@@ -47,9 +60,10 @@ struct Transaction {
   CommitRequest request;
   RequestSummary summary;
   rpc::Responder<CommitReply> responder;
+  FeedGrowth feed_growth;
   size_t work_bytes = 0;  // The result of compute_commit_work().
   Instant queue_time;
-  TeamId lagging_team = kNoTeam;  // One that it writes to, and that lagged at `queue_time`.
+  bool has_lagging_team = false;  // Whether it writes to one that lagged at `queue_time`.
 };
 
 using TransactionPointer = std::unique_ptr<Transaction>;

@@ -33,12 +33,19 @@ Status check_new_feed(const Metadata& metadata, const TenantInfo& tenant, const 
     return make_error(ErrorCode::invalid_argument, "tenant '{}' has {} feeds, which is the limit",
                       escape_bytes(tenant.name), tenant.feeds.size());
   }
-  if (count_feeds(metadata) < kMaxClusterFeedCount) return {};
-  return make_error(ErrorCode::invalid_argument, "the cluster has reached its limit of {} feeds",
-                    kMaxClusterFeedCount);
+  return check_cluster_feed_count(metadata, 1);
 }
 
 }  // namespace
+
+Status check_cluster_feed_count(const Metadata& metadata, size_t added_count) {
+  if (added_count == 0) return {};
+  const size_t count = count_feeds(metadata);
+  if (count + added_count <= kMaxClusterFeedCount) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the cluster has {} feeds, and {} more would exceed its limit of {} feeds",
+                    count, added_count, kMaxClusterFeedCount);
+}
 
 Result<Changes> plan_feed_change(const Metadata& metadata, const ChangeFeedRequest& request) {
   const TenantInfo* tenant = metadata.find_tenant(request.tenant);

@@ -7,6 +7,8 @@
 
 namespace cirrus::distributor {
 
+Status check_cluster_feed_count(const Metadata& metadata, size_t added_count);
+
 Result<Changes> plan_feed_change(const Metadata& metadata, const ChangeFeedRequest& request);
 
 // Returns `feeds` for a tenant that has none yet, so that they start at the version of its change.

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/replica_read.h"
 #include "protocol/feed_rows.h"
+#include "protocol/storage_messages.h"
 #include "roles/distributor/feed_changes.h"
 #include "roles/distributor/storage_queries.h"
 #include "runtime/combinators.h"

@@ -1,6 +1,7 @@
 #include "roles/distributor/growth_planner.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/keep_largest.h"
 #include "base/probe.h"
@@ -16,6 +17,11 @@ constexpr int64_t kMaxSpaceAmplification = 8;
 constexpr size_t kMaxRefusedCheckCount = 256;
 constexpr size_t kMaxQuotaCheckCount = 16;
 constexpr size_t kMaxVisitedNameCount = 1000;
+// A clear counts only once it is persisted, so one check after a commit is not enough.
+constexpr int kChecksAfterCommit = 8;
+
+// Of the estimates of the tenants that one measurement counts exactly.
+constexpr uint64_t kMaxConfirmedBytes = 32 * kMebibyte;
 
 uint64_t subtract_or_zero(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -53,7 +59,11 @@ void GrowthPlanner::record_writes(const TenantWritesMessage& message, const Meta
   const uint64_t max_unmeasured_bytes = compute_max_unmeasured_bytes(metadata);
   for (const auto& [id, byte_count] : message.tenants) {
     const TenantInfo* tenant = metadata.find_tenant(id);
-    if (tenant == nullptr || tenant->is_over_storage_quota) continue;
+    if (tenant == nullptr) continue;
+    if (tenant->is_over_storage_quota) {
+      remaining_check_counts_[id] = kChecksAfterCommit;
+      continue;
+    }
     Account& account = accounts_[id];
     account.written_bytes += byte_count;
     const uint64_t new_bytes = account.get_uncovered_bytes();
@@ -69,6 +79,13 @@ void GrowthPlanner::schedule_periodic_checks(const Metadata& metadata) {
                         next_refused_name_);
   schedule_next_tenants(metadata, metadata.get_tenant_names(), kMaxQuotaCheckCount,
                         next_checked_name_);
+  for (auto& [id, check_count] : remaining_check_counts_) {
+    const TenantInfo* tenant = metadata.find_tenant(id);
+    const bool is_refused = tenant != nullptr && tenant->is_over_storage_quota;
+    if (is_refused) due_tenants_.insert(id);
+    check_count = is_refused ? check_count - 1 : 0;
+  }
+  std::erase_if(remaining_check_counts_, [](const auto& entry) { return entry.second == 0; });
   for (const auto& [id, team] : metadata.get_teams()) {
     for (const GrowthRestriction& restriction : team.restrictions) {
       due_tenants_.insert(restriction.tenant);
@@ -116,6 +133,39 @@ std::set<TenantId> GrowthPlanner::take_due_tenants() {
   return tenants;
 }
 
+std::set<TenantId> GrowthPlanner::take_unconfirmed_tenants(const Metadata& metadata,
+                                                           TenantMeasurements& measurements) {
+  std::set<TenantId> tenants;
+  uint64_t total_bytes = 0;
+  std::erase_if(measurements, [&](const auto& entry) {
+    const TenantInfo* tenant = metadata.find_tenant(entry.first);
+    if (tenant == nullptr || tenant->is_over_storage_quota) return false;
+    const uint64_t quota = tenant->quota.storage_bytes;
+    const uint64_t byte_count = sum_bytes(entry.second);
+    if (quota == 0 || byte_count <= quota || byte_count > kMaxExactBytes) return false;
+    total_bytes += byte_count;
+    (total_bytes <= kMaxConfirmedBytes ? tenants : due_tenants_).insert(entry.first);
+    return true;
+  });
+  return tenants;
+}
+
+std::vector<TenantId> GrowthPlanner::list_fullest_tenants(const Metadata& metadata,
+                                                          size_t max_count) const {
+  using Entry = std::pair<TenantId, double>;
+  std::vector<Entry> fractions;
+  for (const auto& [id, account] : accounts_) {
+    const TenantInfo* tenant = metadata.find_tenant(id);
+    if (tenant == nullptr || tenant->quota.storage_bytes == 0) continue;
+    fractions.emplace_back(id, static_cast<double>(account.last_stored_bytes) /
+                                   static_cast<double>(tenant->quota.storage_bytes));
+  }
+  std::ranges::sort(fractions);
+  keep_largest(fractions, max_count, &Entry::second);
+  const auto ids = fractions | std::views::keys;
+  return {ids.begin(), ids.end()};
+}
+
 Changes GrowthPlanner::plan(const Metadata& metadata, const TenantMeasurements& measurements) {
   Changes changes;
   std::map<TeamId, std::map<TenantId, uint64_t>> stored_bytes_by_team;
@@ -124,7 +174,8 @@ Changes GrowthPlanner::plan(const Metadata& metadata, const TenantMeasurements& 
     if (tenant == nullptr) continue;
     for (const auto& [team, byte_count] : byte_counts) stored_bytes_by_team[team][id] = byte_count;
     const uint64_t stored_bytes = sum_bytes(byte_counts);
-    accounts_[id].stored_bytes = stored_bytes;
+    Account& account = accounts_[id];
+    account.stored_bytes = account.last_stored_bytes = stored_bytes;
     const uint64_t quota = tenant->quota.storage_bytes;
     const bool is_over_quota = quota != 0 && stored_bytes > quota;
     if (is_over_quota == tenant->is_over_storage_quota) continue;

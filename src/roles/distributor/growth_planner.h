@@ -29,6 +29,17 @@ class GrowthPlanner {
   // Returns the tenants for one measurement. The heaviest writers go first.
   std::set<TenantId> take_due_tenants();
 
+  // A sample is too coarse to refuse a tenant whose quota is below this size.
+  static constexpr uint64_t kMaxExactBytes = 8 * kMebibyte;
+
+  // Removes such tenants from `measurements` if those would refuse them, and returns the ones to
+  // count exactly now. The others become due again.
+  std::set<TenantId> take_unconfirmed_tenants(const Metadata& metadata,
+                                              TenantMeasurements& measurements);
+
+  // The tenants that may be nearest to their storage quota.
+  std::vector<TenantId> list_fullest_tenants(const Metadata& metadata, size_t max_count) const;
+
   // Sets and ends refusals. It may run again with the same measurements.
   Changes plan(const Metadata& metadata, const TenantMeasurements& measurements);
 
@@ -39,7 +50,8 @@ class GrowthPlanner {
     uint64_t last_measurement_position = 0;
     // Of the measurement before the last. Later writes may not have reached storage in time.
     uint64_t covered_position = 0;
-    std::optional<uint64_t> stored_bytes;
+    std::optional<uint64_t> stored_bytes;  // Unset from the start of a measurement to its success.
+    uint64_t last_stored_bytes = 0;
 
     uint64_t get_uncovered_bytes() const { return written_bytes - covered_position; }
   };
@@ -67,6 +79,8 @@ class GrowthPlanner {
   HashMap<TenantId, Account> accounts_;
   std::map<TeamId, HashMap<TenantId, Baseline>> baselines_;
   std::set<TenantId> due_tenants_;
+  // The refused tenants with recent commits, and their remaining number of periodic checks.
+  std::map<TenantId, int> remaining_check_counts_;
   Bytes next_refused_name_;
   Bytes next_checked_name_;
   uint64_t removed_tenant_count_ = 0;  // When `accounts_` was last pruned.

@@ -108,6 +108,7 @@ Result<Changes> plan_restore_publication(const Metadata& metadata,
     changes.emplace_back(SetDefaultQuota{request.replacement->default_quota});
   }
   HashSet<BytesView> seen_names;
+  size_t feed_count = 0;
   for (const auto& [name, quota, id, is_read_only, source_feeds] : request.tenants) {
     CIRRUS_RETURN_IF_ERROR(check_name(name, seen_names));
     if (replaced == nullptr || replaced->name != name) {
@@ -119,6 +120,7 @@ Result<Changes> plan_restore_publication(const Metadata& metadata,
     }
     const Result<std::vector<FeedInfo>> feeds = restart_feeds(source_feeds);
     CIRRUS_RETURN_IF_ERROR(feeds);
+    feed_count += feeds->size();
     changes.emplace_back(PutTenant{{.id = id,
                                     .name = name,
                                     .quota = quota,
@@ -126,6 +128,8 @@ Result<Changes> plan_restore_publication(const Metadata& metadata,
                                     .feeds = *feeds,
                                     .expiry = tenant->expiry}});
   }
+  feed_count -= std::min(feed_count, replaced == nullptr ? 0 : replaced->feeds.size());
+  CIRRUS_RETURN_IF_ERROR(check_cluster_feed_count(metadata, feed_count));
   return changes;
 }
 

@@ -159,7 +159,8 @@ uint64_t sum_bytes(const BytesByTeam& byte_counts) {
   return total;
 }
 
-Task<TenantMeasurements> measure_tenants(RoleContext context, std::set<TenantId> tenants) {
+Task<TenantMeasurements> measure_tenants(RoleContext context, std::set<TenantId> tenants,
+                                         uint64_t max_exact_bytes) {
   const Metadata& metadata = context.metadata.get_metadata();
   std::map<TeamId, RangeSizesRequest> requests;
   for (const TenantId tenant : tenants) {
@@ -169,7 +170,8 @@ Task<TenantMeasurements> measure_tenants(RoleContext context, std::set<TenantId>
   }
   std::vector<Task<std::optional<std::vector<uint64_t>>>> tasks;
   tasks.reserve(requests.size());
-  for (const auto& [team, request] : requests) {
+  for (auto& [team, request] : requests) {
+    request.max_exact_bytes = max_exact_bytes;
     tasks.push_back(fetch_range_sizes(context, team, request));
   }
   const auto replies = co_await run_all(std::move(tasks));

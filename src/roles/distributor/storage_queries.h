@@ -24,7 +24,9 @@ using TenantMeasurements = std::map<TenantId, BytesByTeam>;
 uint64_t sum_bytes(const BytesByTeam& byte_counts);
 
 // Estimates what each tenant stores on each team. Omits a tenant if one of its teams is silent.
-Task<TenantMeasurements> measure_tenants(RoleContext context, std::set<TenantId> tenants);
+// See RangeSizesRequest::max_exact_bytes.
+Task<TenantMeasurements> measure_tenants(RoleContext context, std::set<TenantId> tenants,
+                                         uint64_t max_exact_bytes = 0);
 
 // Splits `range` at the shard boundaries.
 std::vector<KeyRange> split_by_shard(const Metadata& metadata, const KeyRange& range);

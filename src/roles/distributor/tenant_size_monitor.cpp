@@ -15,6 +15,10 @@ constexpr Duration kMaxCheckPause = 200ms;
 // From each source of candidates for the largest tenants.
 constexpr size_t kCandidateCount = 2 * FindLargestTenantsRequest::kMaxTenantCount;
 
+bool is_near_quota(const TenantSize& size) {
+  return size.quota_bytes != 0 && size.stored_bytes >= size.quota_bytes - size.quota_bytes / 5;
+}
+
 void add_first_tenants(const PagedMap<TenantId>& names, std::set<TenantId>& tenants) {
   auto position = names.begin();
   for (size_t count = 0; count < kCandidateCount && position != names.end(); ++count, ++position) {
@@ -75,7 +79,14 @@ Task<Result<TenantSizesReply>> TenantSizeMonitor::handle_find_largest(
   std::set<TenantId> tenants = large_tenants_;
   add_first_tenants(get_metadata().get_restricted_tenants(), tenants);
   add_first_tenants(get_metadata().get_tenant_names(), tenants);
-  co_return co_await describe_sizes(std::move(tenants), FindLargestTenantsRequest::kMaxTenantCount);
+  constexpr size_t kMaxCount = FindLargestTenantsRequest::kMaxTenantCount;
+  for (const TenantId id : planner_.list_fullest_tenants(get_metadata(), kMaxCount))
+    tenants.insert(id);
+  TenantSizesReply reply = co_await describe_sizes(std::move(tenants), SIZE_MAX);
+  const auto smaller = std::ranges::next(reply.tenants.begin(), kMaxCount, reply.tenants.end());
+  reply.tenants.erase(std::remove_if(smaller, reply.tenants.end(), std::not_fn(is_near_quota)),
+                      reply.tenants.end());
+  co_return reply;
 }
 
 Task<TenantSizesReply> TenantSizeMonitor::describe_sizes(std::set<TenantId> tenants,
@@ -112,7 +123,10 @@ Task<> TenantSizeMonitor::check_due_tenants(Duration check_interval) {
 }
 
 Task<> TenantSizeMonitor::check_tenants(std::set<TenantId> tenants) {
-  const TenantMeasurements measurements = co_await measure_tenants(context_, std::move(tenants));
+  TenantMeasurements measurements = co_await measure_tenants(context_, std::move(tenants));
+  tenants = planner_.take_unconfirmed_tenants(get_metadata(), measurements);
+  measurements.merge(
+      co_await measure_tenants(context_, std::move(tenants), GrowthPlanner::kMaxExactBytes));
   static_cast<void>(co_await editor_.commit([&](const Metadata& metadata) {
     Changes changes = planner_.plan(metadata, measurements);
     for (const MetadataChange& change : changes) log_change(change);

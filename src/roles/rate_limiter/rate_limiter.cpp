@@ -58,6 +58,7 @@ class RateLimiter final : public Role {
     ReportUsageReply reply;
     if (request.kind == OperationKind::commit) {
       for (const auto& [team, lag] : lagging_teams_) reply.lagging_teams.push_back(team);
+      reply.catching_up_teams = catch_ups_.list_teams();
     }
     for (auto& [tenant, sample] : running_samples_) {
       reply.sampled_tenants.push_back(tenant);
@@ -75,14 +76,17 @@ class RateLimiter final : public Role {
     while (true) {
       co_await sleep_until_tick(context_.runtime, options_.poll_interval);
       usage_.remove_reports_before(context_.runtime.get_time() - kReportLifetime);
-      if (!usage_.has_commit_reports() && lagging_teams_.empty()) continue;
-      lagging_teams_ = co_await fetch_team_lags();
+      if (!usage_.has_commit_reports() && lagging_teams_.empty() && catch_ups_.list_teams().empty())
+        continue;
+      const std::optional<MemberLags> lags = co_await fetch_member_lags();
+      lagging_teams_ = lags.has_value() ? compute_team_lags(*lags, get_metadata()) : TeamLags();
+      if (lags.has_value()) catch_ups_.record_lags(*lags, context_.runtime.get_time());
       std::erase_if(lagging_teams_,
                     [this](const auto& entry) { return entry.second <= options_.max_team_lag; });
     }
   }
 
-  Task<TeamLags> fetch_team_lags() {
+  Task<std::optional<MemberLags>> fetch_member_lags() {
     const std::shared_ptr<const ClusterView> view = context_.views.get();
     auto nodes_call =
         context_.transport.call({view->controller, kControllerService}, ListNodesRequest{});
@@ -90,15 +94,20 @@ class RateLimiter final : public Role {
                                                 CommittedVersionRequest{});
     const Result<ListNodesReply> nodes = co_await nodes_call.get_result(kRequestTimeout);
     const Result<CommittedVersionReply> version = co_await version_call.get_result(kRequestTimeout);
-    if (!nodes.is_ok() || !version.is_ok()) co_return {};
-    co_return measure_team_lags(nodes->nodes, get_metadata(), view->get_generation(),
-                                version->committed_version);
+    if (!nodes.is_ok() || !version.is_ok()) co_return std::nullopt;
+    co_return measure_member_lags(nodes->nodes, get_metadata(), view->get_generation(),
+                                  version->committed_version);
   }
 
   Task<Result<DescribeLoadReply>> handle_describe_load(DescribeLoadRequest request) {
     DescribeLoadReply reply;
     reply.hottest_ranges = co_await fetch_hottest_ranges({});
     describe_team_lags(lagging_teams_, get_metadata(), {}, reply.throttling_reasons);
+    for (const TeamId team : catch_ups_.list_teams()) {
+      reply.throttling_reasons.push_back(fmt::format(
+          "a member of storage team {} catches up; its heaviest writers get half their rate",
+          team));
+    }
     history_.describe_tenants(get_metadata(), request.window, context_.runtime.get_time(), reply);
     usage_.describe_refusals(get_metadata(), reply.throttling_reasons);
     describe_refused_growth(*context_.views.get(), get_metadata(), {}, reply.throttling_reasons);
@@ -155,6 +164,7 @@ class RateLimiter final : public Role {
   UsageTable usage_;
   UsageHistory history_;
   TeamLags lagging_teams_;
+  CatchUpDetector catch_ups_;
   std::list<RunningSample> running_samples_;
   TaskGroup tasks_;
   rpc::Service service_;

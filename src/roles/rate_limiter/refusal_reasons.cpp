@@ -19,8 +19,10 @@ void describe_team_lags(const TeamLags& lags, const Metadata& metadata,
   for (const auto& [team, lag] : lags) {
     if (!is_team_relevant(metadata, tenant, team)) continue;
     reasons.push_back(
-        fmt::format("storage team {} lags by {:.2f} s; its heaviest writers wait for it", team,
-                    to_seconds(lag)));
+        lag == kUnboundedLag
+            ? fmt::format("storage team {} has no live member; its writers wait for it", team)
+            : fmt::format("storage team {} lags by {:.2f} s; its heaviest writers wait for it",
+                          team, to_seconds(lag)));
   }
 }
 

@@ -9,6 +9,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
       tasks_(context.runtime.get_scheduler()),
       service_(std::in_place, context.transport, context.node.id) {
   read_service_.add_handlers(*service_);
+  row_sizes_.add_handlers(*service_);
   shard_service_.add_handlers(*service_);
   checkpoint_sender_.add_handlers(*service_);
   scrubber_.add_handlers(*service_);

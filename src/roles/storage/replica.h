@@ -8,6 +8,7 @@
 #include "roles/storage/persistence/former_copies.h"
 #include "roles/storage/persistence/persister.h"
 #include "roles/storage/reads/read_service.h"
+#include "roles/storage/reads/row_size_service.h"
 #include "roles/storage/transfer/checkpoint_sender.h"
 #include "roles/storage/transfer/shard_fetcher.h"
 #include "roles/storage/transfer/shard_service.h"
@@ -61,7 +62,8 @@ class Replica {
   EngineMaintenance maintenance_{state_};
   Converter converter_{state_};
   ShardFetcher fetcher_{state_, applier_};
-  ShardService shard_service_{state_, reader_};
+  RowSizeService row_sizes_{reader_};
+  ShardService shard_service_{state_, reader_, row_sizes_};
   CheckpointSender checkpoint_sender_{state_};
   ReadService read_service_{state_, reader_};
   ExpirySweeper sweeper_{state_, reader_};

@@ -20,15 +20,13 @@ class SalvageAdmission : public testing::Test {
   Status admit_commit(std::optional<Version> read_version) {
     CommitRequest request{.tenant = tenant.id, .read_version = read_version.value_or(0)};
     if (read_version.has_value()) request.read_ranges.push_back({"a", "b"});
-    QuotaTolerance quota_tolerance;
-    return Admission(metadata, view, {}, growth_budget, quota_tolerance)
-        .admit_transaction(request, {});
+    return Admission(metadata, view, {}, budgets).admit_transaction(request, {});
   }
 
   const TenantInfo tenant{make_tenant_id(kOutcomeBucketCount), "tenant"};
   Metadata metadata;
   ClusterView view;
-  PausedGrowthBudget growth_budget{1};
+  GrowthBudgets budgets{1};
 };
 
 TEST_F(SalvageAdmission, RefusesEveryCommitBeforeTheSalvage) {

@@ -9,7 +9,7 @@
 namespace cirrus {
 namespace {
 
-// Two tenants commit in closed loops. The test acts as the controller and reports the first team.
+// Two tenants commit in closed loops. The test acts as the controller and reports both teams.
 class RateLimits : public testing::Test, public Pipeline {
  protected:
   RateLimits() {
@@ -21,7 +21,11 @@ class RateLimits : public testing::Test, public Pipeline {
   Result<ListNodesReply> list_nodes(const ListNodesRequest& /*request*/) {
     const StorageProgress progress{.applied_version = latest_version_ - lag_versions_};
     return ListNodesReply{
-        {{.report = {.node = {kFirstTeam}, .storage = progress}, .is_alive = true}}};
+        {{.report = {.node = {kFirstTeam}, .storage = progress}, .is_alive = is_first_team_alive_},
+         {.report = {.node = {kSecondTeam},
+                     .storage = StorageProgress{.applied_version =
+                                                    latest_version_ + 60 * kVersionsPerSecond}},
+          .is_alive = true}}};
   }
 
   void start_slow_storage() {
@@ -82,6 +86,7 @@ class RateLimits : public testing::Test, public Pipeline {
 
   Version latest_version_ = kStartVersion;
   Version lag_versions_ = 0;
+  bool is_first_team_alive_ = true;
   std::map<TenantId, int> commit_counts_;
   int second_team_commit_count_ = 0;
 };
@@ -146,6 +151,27 @@ TEST_F(RateLimits, LaggingTeamSlowsACommitWhoseFirstKeyIsOnAnotherTeam) {
   request.mutations.push_back({MutationType::set, "second", "value"});
   request.mutations.push_back({MutationType::set, "key", Bytes(10'000, 'v')});
   client->process.spawn(repeat_request(request, 0, 0ms, commit_counts_[tenant.id]));
+  lag_versions_ = 2 * kVersionsPerSecond;
+  measure_commits();
+  EXPECT_LT(commit_counts_[tenant.id], 20);
+}
+
+TEST_F(RateLimits, DeadTeamSlowsOnlyTheWritesToIt) {
+  start_second_team_writer();
+  client->process.spawn(commit_repeatedly(tenant.id, 10'000, 0, 0ms));
+  is_first_team_alive_ = false;
+  measure_commits();
+  EXPECT_LT(commit_counts_[tenant.id], 20);
+  EXPECT_GT(second_team_commit_count_, 300);
+}
+
+TEST_F(RateLimits, LaggingTeamSlowsTheCommitsWhoseFeedItStores) {
+  const KeyRange range = make_absolute_range(tenant.id, "", kUserKeyEnd);
+  apply_delta({AssignShard{range, {kFirstTeam, kSecondTeam}}});
+  apply_delta({AssignShard{range, {kSecondTeam}}});
+  tenant.feeds.push_back({"all", "", 1h});
+  apply_delta({PutTenant{tenant}});
+  start_tenants();
   lag_versions_ = 2 * kVersionsPerSecond;
   measure_commits();
   EXPECT_LT(commit_counts_[tenant.id], 20);

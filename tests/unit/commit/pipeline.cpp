@@ -1,6 +1,6 @@
 #include "unit/commit/pipeline.h"
 
-#include "protocol/storage_messages.h"
+#include "protocol/row_size_messages.h"
 #include "roles/commit_proxy/commit_proxy.h"
 #include "roles/log/log_options.h"
 #include "roles/rate_limiter/rate_limiter.h"
@@ -27,12 +27,12 @@ class EmptyStorage {
   explicit EmptyStorage(PipelineHost& host)
       : service_(host.transport,
                  make_team_node(Pipeline::kFirstTeam).get_storage_endpoint().service) {
-    service_.add_handler(this, &EmptyStorage::handle_get_range);
+    service_.add_handler(this, &EmptyStorage::handle_measure_rows);
   }
 
  private:
-  Result<GetRangeReply> handle_get_range(const GetRangeRequest& /*request*/) {
-    return GetRangeReply{};
+  Result<MeasureRowsReply> handle_measure_rows(const MeasureRowsRequest& request) {
+    return MeasureRowsReply{std::vector<RowSizes>(request.ranges.size())};
   }
 
   rpc::Service service_;

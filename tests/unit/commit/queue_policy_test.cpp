@@ -127,6 +127,30 @@ TEST_F(QueuePolicyTest, ShedsOnlyTheOldCommitsBehindATenantsFirst) {
   EXPECT_EQ(selection.shed[0]->request.tenant, kHeavyTenant);
 }
 
+TEST_F(QueuePolicyTest, CommitWithReadsPassesItsTenantsBacklogOfBlindWrites) {
+  const std::vector<Charge> charges = exhaust_credit(kHeavyTenant);
+  for (int count = 0; count < 10; ++count) add_commit(kHeavyTenant, kMebibyte);
+  CommitRequest request{kHeavyTenant};
+  request.read_ranges.push_back({"a", "b"});
+  policy_.add_commit(std::make_unique<QueuedCommit>(request, 1000, now_));
+  now_ += 200ms;
+  for (const Charge& charge : charges) policy_.refund_charge(charge, now_);
+  const auto selection = policy_.select_batch(0, now_);
+  ASSERT_EQ(selection.admitted.size(), 2);
+  EXPECT_EQ(selection.admitted[0]->work_bytes, 1000);
+  EXPECT_EQ(selection.admitted[1]->work_bytes, kMebibyte);
+}
+
+TEST_F(QueuePolicyTest, FreedCommitIsShedEvenIfItIsTheOnlyOneOfItsKind) {
+  add_commit(kHeavyTenant, 1000);
+  CommitRequest request{kHeavyTenant};
+  request.read_ranges.push_back({"a", "b"});
+  policy_.shed_after_backlog(std::make_unique<QueuedCommit>(request, kMebibyte, now_));
+  const auto selection = policy_.select_batch(0, now_);
+  EXPECT_EQ(selection.admitted.size(), 1);
+  EXPECT_EQ(selection.shed.size(), 1);
+}
+
 TEST_F(QueuePolicyTest, LagShrinksTheCreditOnlyWhileItLasts) {
   EXPECT_EQ(run_cycle(5ms), kBaseBytes);
   EXPECT_GE(run_cycles(12, 5ms), kMaxBytes);

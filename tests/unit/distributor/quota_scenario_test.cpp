@@ -128,6 +128,47 @@ TEST_F(QuotaScenario, StorageQuotaOvershootsByLessThanASecondOfWritesThroughACra
   }
 }
 
+TEST_F(QuotaScenario, SamplingErrorRefusesNoSmallTenantAndAClearEndsARefusal) {
+  start();
+  std::vector<Bytes> names(1000);
+  for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("{:04}", index);
+  ASSERT_TRUE(cluster->run(get_database().set_default_quota({.storage_bytes = 2000})).is_ok());
+  ASSERT_TRUE(cluster->run(get_database().change_tenants({.created_names = names})).is_ok());
+  const auto count_refusals = [&](const Bytes& key, size_t value_bytes) {
+    return std::ranges::count_if(names, [&](const Bytes& name) {
+      return !cluster->run(write_key(get_database(), name, key, Bytes(value_bytes, 'v'))).is_ok();
+    });
+  };
+  for (const Bytes key : {"a", "b", "c"}) {
+    EXPECT_EQ(count_refusals(key, 500), 0);
+    run_for(500ms);
+  }
+
+  EXPECT_EQ(count_refusals("large", 33'000), 0);
+  run_for(30s);
+  EXPECT_EQ(count_refusals("d", 1), names.size());
+  run_for(30s);
+  EXPECT_EQ(count_refusals("large", 0), 0);
+  run_for(12s);
+  EXPECT_EQ(count_refusals("d", 1), 0);
+}
+
+TEST_F(QuotaScenario, StatusListsASmallTenantNearItsQuotaBesideTheLargest) {
+  start();
+  std::vector<Bytes> names(50);
+  for (size_t index = 0; index < names.size(); ++index) names[index] = fmt::format("{:04}", index);
+  ASSERT_TRUE(cluster->run(get_database().change_tenants({.created_names = names})).is_ok());
+  for (const Bytes& name : names) {
+    ASSERT_TRUE(cluster->run(write_key(get_database(), name, "a", Bytes(99'000, 'v'))).is_ok());
+  }
+  set_quota({.storage_bytes = kValueBytes + kValueBytes / 20});
+  write_noisy_rows(1);
+  run_for(20s);
+  const std::vector<TenantSize> sizes = fetch_status().largest_tenants;
+  ASSERT_EQ(sizes.size(), FindLargestTenantsRequest::kMaxTenantCount + 1);
+  EXPECT_EQ(sizes.back().name, "noisy");
+}
+
 TEST_F(QuotaScenario, OverwritesDoNotUseUpAStorageQuota) {
   start();
   set_quota({.storage_bytes = 1'000'000});

@@ -1,5 +1,6 @@
 // Retention, quotas and full disks trim a feed, and a read from a trimmed position fails.
 
+#include "protocol/proxy_messages.h"
 #include "restore/backup_client.h"
 #include "unit/feeds/feed_fixture.h"
 
@@ -99,6 +100,58 @@ TEST_F(FeedRetention, AFullDiskRefusesGrowthButNoClearAndTrimsTheFeed) {
   commit_writes();
   EXPECT_EQ(read_from(begin), Lines{"clear c/a "});
   EXPECT_EQ(read_from(make_begin_after(start_version_)), trimmed_);
+}
+
+class FullTeam : public FeedFixture {
+ protected:
+  void fill_team() {
+    world_.run_for(20s);
+    for (Process* node : cluster_.find_roles(RoleKind::storage)) {
+      node->get_device().capacity_bytes = node->get_device().image.get_used_bytes();
+    }
+    world_.run_for(20s);
+    ASSERT_EQ(get_outcome_name(cluster_.set_value("new", "1")), "disk_full");
+  }
+};
+
+TEST_F(FullTeam, TakesAMovedRowButNoOverwrite) {
+  set_key("c/ready", "item");
+  fill_team();
+  EXPECT_EQ(get_outcome_name(cluster_.set_value("c/ready", "item")), "disk_full");
+  transaction_.clear("c/ready");
+  transaction_.set("c/taken", "item");
+  const Version version = commit_writes();
+  EXPECT_EQ(read_from(make_begin_after(version - 1)).size(), 2);
+
+  transaction_.clear("c/taken");
+  transaction_.set("c/ready", "larger item");
+  EXPECT_EQ(run_to_outcome(transaction_.commit()), "disk_full");
+}
+
+TEST_F(FullTeam, FeedIsTrimmedThroughTheClearsThatExceedItsBudget) {
+  fill_team();
+  const Bytes begin = get_key_after(read_head());
+  for (int commit_index = 0; commit_index < 4; ++commit_index) {
+    for (int index = 0; index < 600; ++index) {
+      transaction_.clear(fmt::format("c/{}/{:05000}", commit_index, index));
+    }
+    commit_writes();
+  }
+  EXPECT_EQ(read_from(begin), trimmed_);
+  EXPECT_EQ(read_from(""), Lines());
+
+  const Bytes head = read_head();
+  world_.run_for(3s);
+  transaction_.clear("c/a");
+  commit_writes();
+  EXPECT_EQ(read_from(get_key_after(head)), Lines{"clear c/a "});
+}
+
+TEST_F(FeedRetention, ChangesCountTowardsTheMutationLimit) {
+  for (size_t index = 0; index <= kMaxMutationCount / 3; ++index) {
+    transaction_.set(fmt::format("c/{}", index), "");
+  }
+  EXPECT_EQ(run_to_outcome(transaction_.commit()), "transaction_too_large");
 }
 
 }  // namespace

@@ -33,6 +33,7 @@
 #include "protocol/rate_limiter_messages.h"
 #include "protocol/resolver_messages.h"
 #include "protocol/revocation_messages.h"
+#include "protocol/row_size_messages.h"
 #include "protocol/salvage_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/shard_messages.h"
@@ -173,6 +174,7 @@ Samples make_samples() {
       LinkProbeRequest, FindLastWritesRequest, CancelTenantChangeRequest, PlanProgressRequest,
       ListKnownTenantsRequest, PlanRecoveryRequest, rpc::ReleaseMemoryMessage,
       storage::ReadableRangesRequest, ListFormerCopiesRequest>(samples);
+  add_messages<MeasureRowsRequest>(samples);
   add_messages<ChangeFeedRequest, TrimFeedsMessage, SampleTenantRequest>(samples);
   add_messages<TrafficSurgeMessage>(samples);
   add_messages<StoreHistoryEvidenceRequest>(samples);

@@ -109,6 +109,91 @@ TEST_F(OverQuota, ConcurrentCommitsCannotCountTheSameRow) {
   }
 }
 
+TEST_F(OverQuota, RemovalsRestoreTheToleranceForLeases) {
+  for (int index = 0; index < 50; ++index) {
+    transaction_.set(make_item_key(index), item_ + Bytes(10'000, 'l'));
+    ASSERT_EQ(commit_writes(), "ok") << index;
+    transaction_.clear(make_item_key(index));
+    ASSERT_EQ(commit_writes(), "ok") << index;
+  }
+}
+
+TEST_F(OverQuota, EveryReplacedRowCountsHoweverManyKeysAreAbsent) {
+  transaction_.clear_range(make_item_key(0), make_item_key(50));
+  for (int index = 0; index < 20'000; ++index)
+    transaction_.set(fmt::format("row/{}", index), "value");
+  ASSERT_EQ(commit_writes(), "ok");
+  for (int index = 0; index < 100; ++index) transaction_.clear(fmt::format("absent/{}", index));
+  for (int index = 0; index < 20'000; ++index)
+    transaction_.set(fmt::format("row/{}", index), "other");
+  ASSERT_EQ(commit_writes(), "ok");
+  transaction_.clear_range("row/", "row0");
+  for (int index = 0; index < 20'000; ++index)
+    transaction_.set(fmt::format("new/{}", index), "value");
+  EXPECT_EQ(commit_writes(), "ok");
+}
+
+TEST_F(OverQuota, MeasurementsUseNoReadQuota) {
+  const TenantQuota quota{.storage_bytes = 100'000, .read_bytes_per_second = 1000};
+  ASSERT_EQ(run_to_outcome(database_.set_tenant_quota("default", quota)), "ok");
+  for (int index = 0; index < kItemCount; ++index) {
+    transaction_.set(make_item_key(index), item_);
+    ASSERT_EQ(commit_writes(), "ok");
+  }
+  EXPECT_EQ(get_outcome_name(cluster_.get_value("key", 1s)), "ok");
+}
+
+TEST_F(OverQuota, ReadModifyWriteDoesNotWaitForAnIdleBatch) {
+  for (int index = 0; index < 10; ++index) {
+    world_.run_for(20ms);
+    ASSERT_EQ(run_to_outcome(transaction_.get("key")), "ok");
+    transaction_.set("key", "new");
+    const Duration start_time = world_.get_time();
+    ASSERT_EQ(commit_writes(), "ok");
+    EXPECT_LT(world_.get_time() - start_time, 50ms);
+  }
+}
+
+TEST_F(OverQuota, BlindWritersOfAHotKeyAllProgress) {
+  std::vector<int> commit_counts(50);
+  bool should_stop = false;
+  const auto increment_counter = [&](int& commit_count) -> Task<Status> {
+    while (!should_stop) {
+      Transaction transaction(database_);
+      transaction.apply_atomic(MutationType::add, "key", "\x01\x01\x01");
+      const Status status = co_await transaction.commit();
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+      ++commit_count;
+    }
+    co_return Status();
+  };
+  std::vector<Future<Status>> writers;
+  writers.reserve(commit_counts.size());
+  for (int& commit_count : commit_counts)
+    writers.push_back(start_task(increment_counter(commit_count)));
+  world_.run_for(5s);
+  EXPECT_GE(std::ranges::min(commit_counts), 3);
+  should_stop = true;
+  for (const Future<Status>& writer : writers) EXPECT_EQ(wait_for_outcome(writer), "ok");
+}
+
+TEST_F(OverQuota, FeedRowsLimitOverwritesButDoNotStopAQueue) {
+  ASSERT_EQ(run_to_outcome(database_.create_feed("default", {"all", "", 1h})), "ok");
+  for (int index = 0; index < 40; ++index) {
+    transaction_.clear(make_item_key(index));
+    transaction_.set(fmt::format("taken/{:03}", index), item_);
+    ASSERT_EQ(commit_writes(), "ok") << index;
+    transaction_.clear(fmt::format("taken/{:03}", index));
+    ASSERT_EQ(commit_writes(), "ok") << index;
+  }
+  size_t recorded_bytes = 0;
+  for (int index = 0; index < 40; ++index) {
+    transaction_.set(make_item_key(99), item_);
+    if (commit_writes() == "ok") recorded_bytes += kItemBytes;
+  }
+  EXPECT_LE(recorded_bytes, 64 * kKibibyte + 2 * kItemBytes);
+}
+
 TEST_F(OverQuota, GrowthOfStoredRowsEndsAtTheTolerance) {
   size_t added_bytes = 0;
   for (int index = 0; index < kItemCount; ++index) {

@@ -5,6 +5,7 @@
 #include "protocol/claim_messages.h"
 #include "protocol/expiry_messages.h"
 #include "protocol/moved_row_messages.h"
+#include "protocol/row_size_messages.h"
 #include "protocol/salvage_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
@@ -33,7 +34,8 @@ class RefusingService {
     service_.add_handler(this, &RefusingService::handle_continue_rows);
     former_copies.add_handlers(service_);
     refuse_requests<GetValueRequest, GetRangeRequest, GetTimeToLiveRequest, FindOutcomeRequest,
-                    EstimateSizeRequest, WatchRequest, ClaimRowsRequest, RangeDigestRequest>();
+                    EstimateSizeRequest, WatchRequest, ClaimRowsRequest, RangeDigestRequest,
+                    MeasureRowsRequest>();
   }
 
  private:

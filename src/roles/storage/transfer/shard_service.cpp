@@ -71,7 +71,16 @@ Task<Result<RangeSizesReply>> ShardService::handle_range_sizes(RangeSizesRequest
   RangeSizesReply reply;
   reply.applied_version = state_.versions.get_applied();
   reply.durable_version = state_.versions.get_durable();
-  reply.byte_counts = co_await sizes_.estimate_live_sizes(request.ranges);
+  if (request.max_exact_bytes == 0) {
+    reply.byte_counts = co_await sizes_.estimate_live_sizes(request.ranges);
+    co_return reply;
+  }
+  for (const KeyRange& range : request.ranges) {
+    const Result<uint64_t> byte_count = co_await row_sizes_.count_absolute_bytes(
+        range, {state_.versions.get_applied(), true}, request.max_exact_bytes);
+    CIRRUS_CO_RETURN_IF_ERROR(byte_count);
+    reply.byte_counts.push_back(*byte_count);
+  }
   co_return reply;
 }
 

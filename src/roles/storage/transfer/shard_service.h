@@ -2,6 +2,7 @@
 
 #include "protocol/backpressure_messages.h"
 #include "protocol/shard_messages.h"
+#include "roles/storage/reads/row_size_service.h"
 #include "roles/storage/reads/size_estimator.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
@@ -13,7 +14,8 @@ namespace cirrus::storage {
 // verifier.
 class ShardService {
  public:
-  ShardService(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
+  ShardService(ReplicaState& state, RowReader& reader, RowSizeService& row_sizes)
+      : state_(state), reader_(reader), row_sizes_(row_sizes) {}
 
   void add_handlers(rpc::Service& service);
 
@@ -36,6 +38,7 @@ class ShardService {
 
   ReplicaState& state_;
   RowReader& reader_;
+  RowSizeService& row_sizes_;
   SizeEstimator sizes_{state_, reader_};
   Semaphore page_permits_{kMaxPageReadCount};
 };
