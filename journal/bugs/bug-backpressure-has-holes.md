@@ -21,6 +21,13 @@
 - **The whole timeout for every failed call.** It stalled a heavy writer for 1 s whenever the proxy could not connect, which failed `HotRange.EachRolePollsOnlyUnderContention`. A dead team thus takes
   writes without a limit until the rate limiter reports it, for about a second.
 
+## Variants
+
+With `--memory 256MiB`, the largest admitted commit of tiny rows with two feeds peaked at 169 MiB. With 16 feeds it caused no recovery, and delayed a neighbor by at most 387 ms at a load average of 100.
+
+**Still open:** 10 MB of large values peaked at 189 MiB with one feed, 274 with two and 334 with three, on a log node, which copies the record for each subscriber. The manual promises that such
+a commit fits with two feeds, so the byte limit stays; the logs would have to share one copy.
+
 ## Costs
 
 - A transaction whose mutations and feed changes exceed 400,000 now fails with `transaction_too_large`.

@@ -9,4 +9,4 @@
   The slow consumer still commits in 8 attempts.
 - **Cost:** a consumer that misses both widened reservations needs two more attempts before the next one.
 - **Remaining:** a reverse read with a limit whose last row the transaction does not write looks like a read without a limit. It starves beside a faster consumer, as it did
-  before 23a7c505 (`QueueStarvationKnownIssue.SlowReaderOfTheLastRowStarves`). A fix needs the requested bounds in the commit request.
+  before 23a7c505 until [reads that move](bug-snapshot-consumer-starves.md) were widened.

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdint>
-#include <map>
-#include <optional>
+#include "roles/sequencer/recent_retries.h"
 
 namespace cirrus::sequencer {
 
@@ -19,12 +17,7 @@ class FormerHolders {
   uint32_t get_conflict_count(uint64_t retry_id, uint32_t total_count) const;
 
  private:
-  std::optional<uint32_t> find_conflict_count(uint64_t retry_id) const;
-  void set_conflict_count(uint64_t retry_id, uint32_t conflict_count);
-
-  // By retry id. A full current generation replaces the previous one, which evicts idle entries.
-  std::map<uint64_t, uint32_t> current_generation_;
-  std::map<uint64_t, uint32_t> previous_generation_;
+  RecentRetries<uint32_t> conflict_counts_;
 };
 
 }  // namespace cirrus::sequencer

@@ -21,6 +21,12 @@ std::optional<WaiterId> ReadReservations::admit_transaction(const ConflictRanges
 
 std::optional<WaiterId> ReadReservations::add_waiter(ReservationWait wait, Instant now) {
   if (!wait.blocker.has_value() && !wait.request.has_value()) return std::nullopt;
+  if (wait.request.has_value() && !wait.request->is_tenant_change) {
+    ReservationRequest& request = *wait.request;
+    if (const CoveringRanges* reads = last_reads_.find(request.retry_id))
+      cover_moved_reads(request, *reads);
+    last_reads_.set(request.retry_id, request.exact_reads.value_or(request.reads));
+  }
   TenantState& state = tenants_[wait.tenant];
   std::optional<WaiterId> id;
   // A tenant may take only as many entries as remain free.

@@ -48,6 +48,7 @@ class ReadReservations {
 
   WaiterId last_waiter_id_ = 0;
   size_t waiter_count_ = 0;
+  RecentRetries<CoveringRanges> last_reads_;  // The exact reads of each last request.
   std::map<TenantId, TenantState> tenants_;
   std::set<std::pair<Instant, TenantId>> deadlines_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/probe.h"
 #include "base/range_coarsener.h"
 #include "protocol/key_space.h"
 
@@ -37,6 +38,10 @@ Bytes get_prefix_end(BytesView prefix) {
   return end;
 }
 
+BytesView get_common_prefix(BytesView left, BytesView right) {
+  return {left.begin(), std::ranges::mismatch(left, right).in1};
+}
+
 bool should_widen_reads(uint32_t conflict_count) {
   return conflict_count >= kMinWideningConflictCount &&
          (conflict_count - kMinWideningConflictCount) / kWideningRunLength % 2 == 0;
@@ -54,7 +59,7 @@ KeyRangeList widen_reads(const ConflictRanges& transaction) {
       widened_ranges.push_back(range);
       continue;
     }
-    const BytesView prefix(range.begin.begin(), std::ranges::mismatch(range.begin, range.end).in1);
+    const BytesView prefix = get_common_prefix(range.begin, range.end);
     const Bytes end = range.end.ends_with('\0') ? get_prefix_end(prefix) : Bytes(range.end);
     widened_ranges.push_back({written_keys.contains(range.begin) ? prefix : range.begin, end});
   }
@@ -113,13 +118,32 @@ std::optional<ReservationRequest> make_reservation_request(const ConflictRanges&
   const Version read_version =
       std::clamp(transaction.read_version, version - kMaxDuration / kVersionDuration, version);
   const Duration attempt_duration = kVersionDuration * (version - read_version);
-  const CoveringRanges reads =
-      should_widen_reads(transaction.conflict_count)
-          ? CoveringRanges(EncodedRanges{widen_reads(transaction).get_encoded()})
-          : CoveringRanges(transaction.reads);
-  return ReservationRequest{transaction.retry_id, transaction.conflict_count, reads,
-                            CoveringRanges(transaction.writes),
-                            compute_duration(attempt_duration, transaction.conflict_count)};
+  ReservationRequest request{transaction.retry_id, transaction.conflict_count,
+                             CoveringRanges(transaction.reads), CoveringRanges(transaction.writes),
+                             compute_duration(attempt_duration, transaction.conflict_count)};
+  if (should_widen_reads(transaction.conflict_count)) {
+    request.exact_reads = std::exchange(
+        request.reads, CoveringRanges(EncodedRanges{widen_reads(transaction).get_encoded()}));
+  }
+  return request;
+}
+
+void cover_moved_reads(ReservationRequest& request, const CoveringRanges& previous_reads) {
+  if (!request.exact_reads.has_value()) return;
+  KeyRangeList ranges;
+  for (const KeyRange& range : request.reads.get_ranges())
+    ranges.push_back({range.begin, range.end});
+  for (const KeyRange& range : request.exact_reads->get_ranges()) {
+    const std::vector<KeyRange>& previous_ranges = previous_reads.get_ranges();
+    if (std::ranges::count(previous_ranges, range.begin, &KeyRange::begin) > 0) continue;
+    BytesView prefix;
+    for (const KeyRange& previous : previous_ranges) {
+      prefix = std::max(prefix, get_common_prefix(range.begin, previous.begin));
+    }
+    CIRRUS_PROBE("a reservation covers reads that move");
+    ranges.push_back({prefix, get_prefix_end(prefix)});
+  }
+  request.reads = CoveringRanges(EncodedRanges{ranges.get_encoded()});
 }
 
 }  // namespace cirrus::sequencer

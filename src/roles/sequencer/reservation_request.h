@@ -16,6 +16,7 @@ class CoveringRanges {
 
   bool intersects(const EncodedRanges& ranges) const;
   bool intersects(const CoveringRanges& other) const;
+  const std::vector<KeyRange>& get_ranges() const { return ranges_; }
 
  private:
   bool intersects_range(BytesView begin, BytesView end) const;
@@ -35,7 +36,13 @@ struct ReservationRequest {
   Duration duration{};
   // Tenant changes all have the same `retry_id`, and are proposed one at a time.
   bool is_tenant_change = false;
+  std::optional<CoveringRanges> exact_reads;  // Set if `reads` is widened.
 };
+
+// If `request` is widened, extends each read that begins elsewhere than the `previous_reads` of its
+// transaction to the prefix that it shares with the nearest of them. The next attempt is likely to
+// read there, as a consumer does that adds a conflict only for the row that it takes.
+void cover_moved_reads(ReservationRequest& request, const CoveringRanges& previous_reads);
 
 // `transaction` has had a conflict at `version`. Returns nothing if it has no reads, or too few
 // earlier conflicts.

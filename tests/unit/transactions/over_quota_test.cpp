@@ -154,23 +154,24 @@ TEST_F(OverQuota, ReadModifyWriteDoesNotWaitForAnIdleBatch) {
   }
 }
 
+Task<Status> increment_counter(Database& database, const bool& should_stop, int& commit_count) {
+  while (!should_stop) {
+    Transaction transaction(database);
+    transaction.apply_atomic(MutationType::add, "key", "\x01\x01\x01");
+    const Status status = co_await transaction.commit();
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    ++commit_count;
+  }
+  co_return Status();
+}
+
 TEST_F(OverQuota, BlindWritersOfAHotKeyAllProgress) {
   std::vector<int> commit_counts(50);
   bool should_stop = false;
-  const auto increment_counter = [&](int& commit_count) -> Task<Status> {
-    while (!should_stop) {
-      Transaction transaction(database_);
-      transaction.apply_atomic(MutationType::add, "key", "\x01\x01\x01");
-      const Status status = co_await transaction.commit();
-      CIRRUS_CO_RETURN_IF_ERROR(status);
-      ++commit_count;
-    }
-    co_return Status();
-  };
   std::vector<Future<Status>> writers;
   writers.reserve(commit_counts.size());
   for (int& commit_count : commit_counts)
-    writers.push_back(start_task(increment_counter(commit_count)));
+    writers.push_back(start_task(increment_counter(database_, should_stop, commit_count)));
   world_.run_for(5s);
   EXPECT_GE(std::ranges::min(commit_counts), 3);
   should_stop = true;

@@ -257,7 +257,7 @@ TEST_F(QueueStarvation, SlowReaderOfTheFirstRowCommits) {
   EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, false)), 10s), "ok");
 }
 
-class QueueStarvationKnownIssue : public QueueStarvation {
+class MovingReadStarvation : public QueueStarvation {
  protected:
   Task<Status> pop_item_with_snapshot_read(Duration duration) {
     Transaction transaction(database_);
@@ -281,15 +281,15 @@ class QueueStarvationKnownIssue : public QueueStarvation {
 };
 
 // The sequencer receives only the single key, which the next attempt does not read.
-TEST_F(QueueStarvationKnownIssue, SlowConsumerWithASnapshotReadStarves) {
+TEST_F(MovingReadStarvation, SlowConsumerWithASnapshotReadCommits) {
   start_fast_consumer(false);
-  EXPECT_EQ(wait_for_outcome(start_task(pop_item_with_snapshot_read(500ms)), 30s), "pending");
+  EXPECT_EQ(wait_for_outcome(start_task(pop_item_with_snapshot_read(500ms)), 10s), "ok");
 }
 
-// The sequencer cannot distinguish this read from one without a limit, so it does not widen it.
-TEST_F(QueueStarvationKnownIssue, SlowReaderOfTheLastRowStarves) {
+// One attempt does not distinguish this read from one without a limit.
+TEST_F(MovingReadStarvation, SlowReaderOfTheLastRowCommits) {
   start_fast_consumer(true);
-  EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, true)), 30s), "pending");
+  EXPECT_EQ(wait_for_outcome(start_task(record_item(500ms, true)), 10s), "ok");
 }
 
 // Each attempt reads a range with the hot key "job/1", and then awaits another transaction's write
