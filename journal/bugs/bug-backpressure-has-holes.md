@@ -21,7 +21,10 @@
 - **The whole timeout for every failed call.** It stalled a heavy writer for 1 s whenever the proxy could not connect, which failed `HotRange.EachRolePollsOnlyUnderContention`. A dead team thus takes
   writes without a limit until the rate limiter reports it, for about a second.
 
-## Variants
+## Sizes and variants
+
+One run each, on a loaded machine. A bulk load wrote 3.1 and 2.6 MB/s to a log before its team died. It wrote 0.1 MB/s during an outage of 12 s, and 0.2 MB/s during one of 120 s.
+A quiet tenant resumed 1.0 and 0.7 s after the restart. A member that had missed 10 s of a bulk load was current after 91 s.
 
 With `--memory 256MiB`, the largest admitted commit of tiny rows with two feeds peaked at 169 MiB. With 16 feeds it caused no recovery, and delayed a neighbor by at most 387 ms at a load average of 100.
 
