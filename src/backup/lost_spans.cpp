@@ -29,6 +29,13 @@ void add_lost_span(ChainState& state, LostSpan span) {
   std::ranges::stable_sort(spans, {}, &LostSpan::first_sequence);
 }
 
+const LostSpan* find_lost_span(const ChainState& state, SequenceNumber sequence) {
+  const auto span = std::ranges::find_if(state.lost_spans, [sequence](const LostSpan& candidate) {
+    return candidate.first_sequence <= sequence && sequence <= candidate.last_sequence;
+  });
+  return span == state.lost_spans.end() ? nullptr : &*span;
+}
+
 const LostSpan* find_open_span(const ChainState& state) {
   const auto span = std::ranges::find(state.lost_spans, UINT64_MAX, get_resumption_sequence);
   return span == state.lost_spans.end() ? nullptr : &*span;

@@ -12,6 +12,9 @@ namespace cirrus::backup {
 // Merges `span` into the state, and abandons a running pass that needs one of its manifests.
 void add_lost_span(ChainState& state, LostSpan span);
 
+// Returns a span that includes manifest `sequence`, or null.
+const LostSpan* find_lost_span(const ChainState& state, SequenceNumber sequence);
+
 // Returns a span after which no pass has completed, or null. New commits are then not restorable.
 const LostSpan* find_open_span(const ChainState& state);
 

@@ -18,6 +18,8 @@ namespace cirrus::backup {
 
 // No page of manifest N is older than the end version of manifest N - kMaxPageDelay.
 inline constexpr SequenceNumber kMaxPageDelay = 64;
+// The names of the mutation objects of manifest N have the numbers N to N + kMaxNameLead - 1.
+inline constexpr SequenceNumber kMaxNameLead = 16;
 
 // Identifies the history that a committed version belongs to.
 struct HistoryMark {
@@ -125,6 +127,13 @@ struct WallTimeSpan {
   CIRRUS_FIELDS((1, begin), (2, end));
 };
 
+// Each round of the audit has checked the manifests from this one on. It is 0 between rounds.
+struct AuditPositions {
+  SequenceNumber listing_end_sequence = 0;
+  SequenceNumber read_end_sequence = 0;
+  CIRRUS_FIELDS((1, listing_end_sequence), (2, read_end_sequence));
+};
+
 // What each manifest passes on to the next.
 struct ChainState {
   std::vector<Window> windows;  // Oldest first.
@@ -147,10 +156,11 @@ struct ChainState {
   uint64_t run_id = 0;
   Duration retention{};
   uint64_t revocation_count = 0;  // See backup/revocation_objects.h.
+  AuditPositions audit_positions;
   CIRRUS_FIELDS((1, windows), (2, completed_pass), (3, running_pass), (4, bytes_since_pass),
                 (5, oldest_sequence), (6, announced_first_pass), (7, lost_spans), (8, run_id),
                 (9, retention), (90, revocation_count), (80, time_shift),
-                (81, earlier_wall_offsets), (82, disputed_times));
+                (81, earlier_wall_offsets), (82, disputed_times), (10, audit_positions));
 };
 
 // It has every committed mutation and change of tenants in (begin_version, end_version], once. The

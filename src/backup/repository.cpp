@@ -10,7 +10,6 @@ namespace cirrus::backup {
 namespace {
 
 constexpr const char* kIdentityName = "identity";
-constexpr const char* kManifestPrefix = "manifests/";
 constexpr const char* kExportPrefix = "exports/";
 constexpr size_t kListedSequenceCount = 64;
 constexpr size_t kMaxRecordBytes = 256 * kMebibyte;
@@ -99,7 +98,7 @@ Error make_foreign_store_error(std::string_view url, uint64_t actual_id, uint64_
 }  // namespace
 
 std::string make_manifest_name(SequenceNumber sequence) {
-  return kManifestPrefix + format_sequence(~sequence);
+  return concatenate(kManifestPrefix, format_sequence(~sequence));
 }
 
 std::string make_data_name_prefix(SequenceNumber sequence) {
@@ -203,7 +202,8 @@ Task<Result<Repository>> Repository::open_or_create(Runtime& runtime, StoreAcces
   Result<Repository> repository = open_store(runtime, access.location, kOpeningRetryTimeout);
   CIRRUS_CO_RETURN_IF_ERROR(repository);
   // A new identity would hide that the manifests have lost theirs.
-  const auto manifest_names = co_await repository->store_->list_objects(kManifestPrefix, "", 1);
+  const auto manifest_names =
+      co_await repository->store_->list_objects(std::string(kManifestPrefix), "", 1);
   CIRRUS_CO_RETURN_IF_ERROR(manifest_names);
   repository->store_->set_retry_timeout(kCommandRetryTimeout);
   if (manifest_names->empty()) {
@@ -348,8 +348,10 @@ Task<Result<Manifest>> Repository::read_manifest(SequenceNumber sequence) const 
   co_return manifest;
 }
 
-Task<Result<std::vector<SequenceNumber>>> Repository::list_sequences(std::string prefix) const {
-  const auto names = co_await store_->list_objects(prefix, "", kListedSequenceCount);
+Task<Result<std::vector<SequenceNumber>>> Repository::list_sequences(
+    std::string_view prefix, std::string start_after) const {
+  const auto names =
+      co_await store_->list_objects(std::string(prefix), start_after, kListedSequenceCount);
   CIRRUS_CO_RETURN_IF_ERROR(names);
   std::vector<SequenceNumber> sequences;
   for (const std::string& name : *names) {
@@ -360,6 +362,12 @@ Task<Result<std::vector<SequenceNumber>>> Repository::list_sequences(std::string
   if (!sequences.empty() || names->size() < kListedSequenceCount) co_return sequences;
   co_return make_error(ErrorCode::data_corrupt, "{}/{} is not a manifest; remove it",
                        store_->get_url(), escape_bytes(names->front()));
+}
+
+Task<Result<SequenceNumber>> Repository::find_first_absent_manifest(SequenceNumber sequence) const {
+  const auto sequences = co_await list_sequences(kManifestPrefix, make_manifest_name(sequence));
+  CIRRUS_CO_RETURN_IF_ERROR(sequences);
+  co_return sequences->empty() ? 0 : sequences->front() + 1;
 }
 
 Task<Result<ChainEnd>> Repository::find_chain_end() const {

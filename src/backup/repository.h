@@ -5,6 +5,7 @@
 //   identity                                  StoreIdentity
 //   manifests/<inverted sequence number>      Manifest; a listing begins with the newest
 //   data/<sequence number>-<kind>-<random>    pages, mutations or a catalog
+//   data/<sequence number>-audit-<digest>     empty; see roles/backup/listing_check.h
 //   exports/<inverted sequence number>        empty; that manifest has completed an export
 //
 // A sequence number has 16 hexadecimal digits, with a '/' before the last three.
@@ -19,6 +20,7 @@
 namespace cirrus::backup {
 
 inline constexpr uint32_t kBackupFormatVersion = 1;
+inline constexpr std::string_view kManifestPrefix = "manifests/";
 inline constexpr std::string_view kDataPrefix = "data/";
 
 // Who may write to a store.
@@ -43,7 +45,8 @@ struct StoreAccess {
 
 std::string make_manifest_name(SequenceNumber sequence);
 
-// No manifest before `sequence` refers to an object whose name is at or above this one.
+// The objects that a restore needs from the manifests of a pass and from later ones have names at
+// or above that of the pass's first sequence number.
 std::string make_data_name_prefix(SequenceNumber sequence);
 std::string draw_data_name(SequenceNumber sequence, std::string_view kind, Random& random);
 // False for the files of other programs.
@@ -103,6 +106,8 @@ class Repository {
   Task<Status> mark_export_complete(SequenceNumber sequence) const;
 
   Task<Result<Manifest>> read_manifest(SequenceNumber sequence) const;
+  // Returns the successor of the newest manifest below `sequence` that the store lists, or 0.
+  Task<Result<SequenceNumber>> find_first_absent_manifest(SequenceNumber sequence) const;
   Task<Result<ChainEnd>> find_chain_end() const;
   // Fails if that manifest is damaged.
   Task<Result<std::optional<Manifest>>> read_newest_manifest() const;
@@ -125,7 +130,8 @@ class Repository {
   Task<Status> check_previous_manifest(SequenceNumber sequence,
                                        const std::optional<Manifest>& previous) const;
   // Returns the highest sequence numbers in the names with `prefix`, in descending order.
-  Task<Result<std::vector<SequenceNumber>>> list_sequences(std::string prefix) const;
+  Task<Result<std::vector<SequenceNumber>>> list_sequences(std::string_view prefix,
+                                                           std::string start_after = {}) const;
   Task<Status> create_identity() const;
   Status adopt_user_key(BytesView user_key);
 

@@ -28,6 +28,8 @@ struct BackupOptions {
 
   // The time between the steps of retention: announcing, shortening the windows, and deleting.
   Duration retention_interval = 30s;
+  // The audit compares the listing of this many manifests and of their objects at once.
+  size_t audit_segment_manifest_count = 512;
 };
 
 }  // namespace cirrus

@@ -35,13 +35,15 @@ std::optional<CompletedPass> ManagerContext::find_announced_pass(const ChainStat
 
 void ManagerContext::apply_pending_changes(ChainState& state) const {
   state.announced_first_pass = find_announced_pass(state);
-  const auto& [chosen_pass, first_pass, oldest_sequence, lost_spans] = pending_changes;
+  const auto& [chosen_pass, first_pass, oldest_sequence, lost_spans, audit_positions] =
+      pending_changes;
   if (chosen_pass.has_value() &&
       chosen_pass->last_sequence >
           state.announced_first_pass.value_or(CompletedPass()).last_sequence) {
     state.announced_first_pass = chosen_pass;
   }
   for (const LostSpan& span : lost_spans) add_lost_span(state, span);
+  state.audit_positions = audit_positions.value_or(state.audit_positions);
   // An interrupted restore must find its version in a window again.
   if (first_pass.has_value() && !is_restore_running()) shorten_windows(state, *first_pass);
   state.oldest_sequence = std::max(state.oldest_sequence, oldest_sequence);

@@ -13,6 +13,7 @@ struct PendingChanges {
   std::optional<CompletedPass> first_pass;  // It was announced at least one interval ago.
   SequenceNumber oldest_sequence = 0;
   std::vector<LostSpan> lost_spans;
+  std::optional<AuditPositions> audit_positions;
 };
 
 // What the parts of one backup manager share. It outlives their sessions with the store.
@@ -42,6 +43,13 @@ struct ManagerContext {
   const Manifest& get_manifest() const {
     CIRRUS_ASSERT(manifest.has_value());
     return *manifest;
+  }
+
+  // The next manifest stores them. Requires: `manifest` is set.
+  AuditPositions& get_audit_positions() {
+    std::optional<AuditPositions>& positions = pending_changes.audit_positions;
+    return positions.has_value() ? *positions
+                                 : positions.emplace(get_manifest().state.audit_positions);
   }
 
   TaskContext make_task_context() const { return {configuration.destination, next_sequence}; }

@@ -13,6 +13,7 @@ void randomize_options(Random& random, BackupOptions& options) {
   options.tenant_copy_step_bytes = size_t{1} << random.draw_between(10, 16);
   options.min_snapshot_interval = random.draw_duration(0s, 10s);
   options.max_snapshot_interval = options.min_snapshot_interval + random.draw_duration(0s, 20s);
+  options.audit_segment_manifest_count = size_t{1} << random.draw_between(3, 9);
   options.retention_interval = random.draw_duration(1s, 10s);
 }
 

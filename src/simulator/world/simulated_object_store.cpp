@@ -10,9 +10,14 @@ Task<Status> SimulatedObjectStore::delay_operation() {
     co_await sleep_for(kOperationTimeout);
     co_return make_error(ErrorCode::timed_out, "{} has not answered", url_);
   }
-  co_await sleep_for(random_.draw_duration(100us, faults_.max_latency));
+  co_await sleep_for(random_.draw_duration(faults_.min_latency, faults_.max_latency));
   if (!random_.draw_boolean(faults_.error_probability)) co_return Status();
   co_return make_error(faults_.error_code, "injected error of {}", url_);
+}
+
+Task<> SimulatedObjectStore::delay_transfer(size_t byte_count) const {
+  if (!faults_.bytes_per_second.has_value()) co_return;
+  co_await sleep_for(from_seconds(static_cast<double>(byte_count) / *faults_.bytes_per_second));
 }
 
 uint64_t SimulatedObjectStore::count_stored_bytes() const {
@@ -22,6 +27,7 @@ uint64_t SimulatedObjectStore::count_stored_bytes() const {
 }
 
 Task<Status> SimulatedObjectStore::create_object(std::string name, Bytes content) {
+  co_await delay_transfer(content.size());
   const Status status = co_await delay_operation();
   if (!status.is_ok()) {
     if (!faults_.is_unresponsive && random_.draw_boolean()) {
@@ -54,6 +60,7 @@ Task<Result<Bytes>> SimulatedObjectStore::read_object(std::string name, uint64_t
   }
   Bytes content = object->second.substr(std::min<size_t>(offset, object->second.size()), size);
   read_bytes_ += content.size();
+  co_await delay_transfer(content.size());
   co_return content;
 }
 

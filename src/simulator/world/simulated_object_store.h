@@ -10,7 +10,9 @@ namespace cirrus::simulator {
 class World;
 
 struct ObjectStoreFaults {
+  Duration min_latency = 100us;
   Duration max_latency = 5ms;
+  std::optional<double> bytes_per_second;  // Of each creation or read, whatever the others do.
   // A failed creation takes effect half of the time, up to `max_delayed_creation` later.
   double error_probability = 0;
   ErrorCode error_code = ErrorCode::io_error;
@@ -45,6 +47,7 @@ class SimulatedObjectStore final : public ObjectStore {
  private:
   // Waits for the latency of one operation, and returns its injected error.
   Task<Status> delay_operation();
+  Task<> delay_transfer(size_t byte_count) const;
   std::map<std::string, Bytes>& get_visible_objects() {
     return faults_.is_unmounted ? objects_below_mount_ : objects_;
   }

@@ -181,6 +181,63 @@ TEST_F(BackupLoss, AnExportWithoutItsLastManifestIsNotReplacedByTheEarlierOne) {
   EXPECT_EQ(describe(cluster->run(tenant->compare_copy(get_database(), "copy", version))), "ok");
 }
 
+// 800 manifests with as many objects, which the reads of one round need 50 s for.
+class LongBackupChain : public BackupLoss {
+ protected:
+  void SetUp() override {
+    options.roles.backup->manifest_interval = 250ms;
+    options.roles.backup->audit_segment_manifest_count = 128;
+    options.roles.backup->retention_interval = 2s;
+    start_cluster(20);
+    start_backup();
+    run_for(200s);
+    manifests = read_manifests();
+  }
+
+  void restart_manager() {
+    Process& manager = cluster->find_role(RoleKind::backup);
+    manager.crash();
+    manager.restart();
+  }
+
+  Version get_first_window_end() { return get_status().progress.windows.at(0).latest_version; }
+
+  std::vector<backup::Manifest> manifests;
+};
+
+TEST_F(LongBackupChain, TheLossOfAnyObjectEndsItsWindowWithinOneRoundOfListings) {
+  for (const size_t sequence : {700, 512, 383, 200, 40}) {
+    get_objects().erase(manifests.at(sequence).mutation_objects.at(0).name);
+    run_for(4s);
+    EXPECT_EQ(get_first_window_end(), manifests.at(sequence - 1).end_version) << sequence;
+  }
+  check_listed_windows(2);
+}
+
+TEST_F(LongBackupChain, TheLossOfManyManifestsEndsTheWindowWithinOneRoundOfListings) {
+  for (size_t sequence = 100; sequence < 600; ++sequence) {
+    get_objects().erase(backup::make_manifest_name(sequence));
+  }
+  run_for(4s);
+  EXPECT_EQ(get_first_window_end(), manifests.at(99).end_version);
+  check_listed_windows(2);
+}
+
+TEST_F(LongBackupChain, ANewManagerReadsOnlyTheManifestsWithoutAMarker) {
+  // The reads reach this manifest last, so the window shows whether the listings read it.
+  get_objects().at(backup::make_manifest_name(50)).pop_back();
+  get_objects().erase(manifests.at(300).mutation_objects.at(0).name);
+  restart_manager();
+  run_for(6s);
+  EXPECT_EQ(get_first_window_end(), manifests.at(299).end_version);
+}
+
+TEST_F(LongBackupChain, TheReadsReachATruncatedObjectAlthoughEachManagerRunsForSeconds) {
+  get_objects().at(manifests.at(40).mutation_objects.at(0).name).pop_back();
+  for (int count = 0; count < 10; ++count, run_for(10s)) restart_manager();
+  EXPECT_EQ(get_first_window_end(), manifests.at(39).end_version);
+}
+
 class FullBackupStore : public BackupLoss {
  protected:
   void SetUp() override {
