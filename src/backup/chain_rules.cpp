@@ -5,7 +5,6 @@
 namespace cirrus::backup {
 namespace {
 
-constexpr Version kMaxManifestSpan = 10 * kVersionsPerSecond;
 // One block of a file system.
 constexpr uint64_t kManifestCostBytes = 4 * kKibibyte;
 
@@ -88,9 +87,9 @@ Manifest restart_chain(const std::optional<Manifest>& previous, Version version,
   return manifest;
 }
 
-Version choose_end_version(Version begin_version, Version committed_version,
+Version choose_end_version(Version begin_version, Version max_length, Version committed_version,
                            const ClusterState& state) {
-  Version limit = begin_version + kMaxManifestSpan;
+  Version limit = begin_version + max_length;
   for (const Generation& generation : state.generations) {
     // No commit has a version between these two.
     if (generation.recovery_version < limit) limit = std::max(limit, generation.start_version);
@@ -142,12 +141,14 @@ void begin_pass(Manifest& manifest, std::vector<KeyRange> ranges, DataObject cat
 void add_pages(Manifest& manifest, PageObject pages) {
   CIRRUS_ASSERT(manifest.state.running_pass.has_value());
   RunningPass& pass = *manifest.state.running_pass;
-  const auto range = std::ranges::find_if(pass.remaining_ranges, [&](const KeyRange& remaining) {
-    return remaining.begin == pages.range.begin && !remaining.is_empty();
-  });
-  CIRRUS_ASSERT(range != pass.remaining_ranges.end() && range->contains(pages.range),
-                "the pass does not need {}", pages.range.to_string());
-  range->begin = pages.range.end;
+  std::vector<KeyRange>& ranges = pass.remaining_ranges;
+  const auto range = std::ranges::find_if(
+      ranges, [&](const KeyRange& remaining) { return remaining.contains(pages.range.begin); });
+  CIRRUS_ASSERT(range != ranges.end() && range->contains(pages.range), "the pass does not need {}",
+                pages.range.to_string());
+  KeyRange lower_part{std::exchange(range->begin, pages.range.end), pages.range.begin};
+  ranges.insert(range, std::move(lower_part));
+  std::erase_if(ranges, [](const KeyRange& remaining) { return remaining.is_empty(); });
   pass.newest_version = std::max(pass.newest_version, pages.newest_version);
   pass.byte_count += pages.object.size;
   manifest.page_objects.push_back(std::move(pages));

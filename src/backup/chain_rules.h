@@ -18,8 +18,8 @@ Manifest continue_chain(const Manifest& previous);
 Manifest restart_chain(const std::optional<Manifest>& previous, Version version, TimeSample sample,
                        StreamLayout layout);
 
-// Limits the versions of one manifest, so that a lagging backup makes durable progress.
-Version choose_end_version(Version begin_version, Version committed_version,
+// Limits a span to `max_length` versions, without those that recoveries have skipped.
+Version choose_end_version(Version begin_version, Version max_length, Version committed_version,
                            const ClusterState& state);
 
 // Keeps the times and the versions in order, whatever the clocks do. Here and in restart_chain(),
@@ -30,14 +30,14 @@ void add_time_sample(Manifest& manifest, TimeSample sample);
 // After a gap or the loss of an object, it is due at once.
 bool is_pass_due(const Manifest& manifest, Duration min_interval, Duration max_interval);
 
-// Returns the range of each task of a pass.
+// Returns the first range of each task of a pass.
 std::vector<KeyRange> divide_shards(const Metadata& metadata, size_t max_task_count);
 
 // `ranges` partition the absolute keys, and `catalog` has the tenants at `version`.
 void begin_pass(Manifest& manifest, std::vector<KeyRange> ranges, DataObject catalog,
                 Version version);
 
-// Requires: `pages` begins one of the pass's remaining ranges.
+// Requires: `pages` lies within one of the pass's remaining ranges.
 void add_pages(Manifest& manifest, PageObject pages);
 
 // Completes the running pass if possible, and extends or opens the last window.

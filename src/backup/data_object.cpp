@@ -52,6 +52,31 @@ void encode_object(BytesView backup_key, BytesView content, std::vector<BlockEnt
 
 uint64_t get_end_offset(const BlockEntry& entry) { return uint64_t{entry.offset} + entry.size; }
 
+// `stored` is the part of the object from `offset` on.
+Result<Bytes> decode_stored_block(BlockCodec& codec, BytesView stored, uint64_t offset,
+                                  const BlockEntry& entry) {
+  const BytesView block = stored.substr(std::min(entry.offset - offset, stored.size()), entry.size);
+  if (compute_checksum(block) == entry.checksum)
+    return codec.decode_block(Bytes(block), entry.offset);
+  return make_error(ErrorCode::data_corrupt,
+                    "the {} bytes at offset {} do not match their checksum", entry.size,
+                    entry.offset);
+}
+
+Status decode_all_blocks(BytesView backup_key, const DataObject& object, BytesView stored) {
+  BlockCodec codec(backup_key, object.name);
+  for (const BlockEntry& entry : object.partitions) {
+    const Result<Bytes> content = decode_stored_block(codec, stored, 0, entry);
+    CIRRUS_RETURN_IF_ERROR(content);
+    const Result<IndexPartition> partition = deserialize<IndexPartition>(*content);
+    CIRRUS_RETURN_IF_ERROR(partition);
+    for (const BlockEntry& block : partition->blocks) {
+      CIRRUS_RETURN_IF_ERROR(decode_stored_block(codec, stored, 0, block));
+    }
+  }
+  return {};
+}
+
 // `run` are the indexes of adjacent blocks of one object.
 Task<Status> read_adjacent_blocks(const Repository& repository,
                                   std::span<const LocatedBlock> blocks, std::vector<size_t> run,
@@ -64,14 +89,7 @@ Task<Status> read_adjacent_blocks(const Repository& repository,
   if (!stored.is_ok()) co_return describe_object_error(store, name, stored.get_error());
   BlockCodec codec(repository.get_backup_key(), name);
   for (const size_t index : run) {
-    const BlockEntry& entry = blocks[index].entry;
-    Bytes block = stored->substr(std::min(entry.offset - offset, stored->size()), entry.size);
-    Result<Bytes> content =
-        compute_checksum(block) == entry.checksum
-            ? codec.decode_block(std::move(block), entry.offset)
-            : make_error(ErrorCode::data_corrupt,
-                         "the {} bytes at offset {} do not match their checksum", entry.size,
-                         entry.offset);
+    Result<Bytes> content = decode_stored_block(codec, *stored, offset, blocks[index].entry);
     if (!content.is_ok()) co_return describe_object_error(store, name, content.get_error());
     contents[index] = *std::move(content);
   }
@@ -176,12 +194,18 @@ std::span<const LocatedBlock> take_blocks(std::span<const LocatedBlock>& blocks,
   return std::exchange(blocks, blocks.subspan(count)).first(count);
 }
 
-Task<Result<std::vector<LocatedBlock>>> list_blocks(const Repository& repository,
-                                                    const DataObject& object) {
-  std::vector<LocatedBlock> partitions;
-  partitions.reserve(object.partitions.size());
-  for (const BlockEntry& entry : object.partitions) partitions.push_back({&object, entry});
-  return read_partitions(repository, std::move(partitions));
+Task<Status> verify_object(const Repository& repository, DataObject object) {
+  Result<Bytes> stored = co_await repository.read_object(object.name, 0, object.size);
+  const auto status = std::make_shared<Status>(stored.to_status());
+  if (stored.is_ok()) {
+    std::function<void()> decode = [status, object, key = repository.get_backup_key(),
+                                    content = *std::move(stored)] {
+      *status = decode_all_blocks(key, object, content);
+    };
+    co_await repository.get_runtime().run_in_worker(std::move(decode));
+  }
+  if (status->is_ok()) co_return Status();
+  co_return describe_object_error(repository.get_store(), object.name, status->get_error());
 }
 
 Task<Result<std::vector<LocatedBlock>>> find_blocks(const Repository& repository,

@@ -72,8 +72,8 @@ struct LocatedBlock {
 Task<Result<std::vector<Bytes>>> read_blocks(const Repository& repository,
                                              std::span<const LocatedBlock> blocks);
 
-Task<Result<std::vector<LocatedBlock>>> list_blocks(const Repository& repository,
-                                                    const DataObject& object);
+// Reads the object with one request, and decodes all its blocks outside the event loop.
+Task<Status> verify_object(const Repository& repository, DataObject object);
 
 // Returns the blocks of `tenants`, which must be sorted, in the order of the objects' indexes.
 Task<Result<std::vector<LocatedBlock>>> find_blocks(const Repository& repository,

@@ -65,7 +65,7 @@ struct PageObject {
 // A snapshot pass copies every key once, in pages that each have their own version.
 struct RunningPass {
   SequenceNumber first_sequence = 0;       // That manifest has the catalog, and no pages.
-  std::vector<KeyRange> remaining_ranges;  // One for each task; a finished one is empty.
+  std::vector<KeyRange> remaining_ranges;  // In key order. Some may be empty.
   Version newest_version = 0;              // Of the catalog and the pages.
   uint64_t byte_count = 0;
   CIRRUS_FIELDS((1, first_sequence), (2, remaining_ranges), (3, newest_version), (4, byte_count));

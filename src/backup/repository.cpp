@@ -393,6 +393,19 @@ Task<Result<ChainEnd>> Repository::find_chain_end() const {
     if (!is_damage(manifest.get_error())) co_return manifest.get_error();
     end.errors.push_back(manifest.get_error());
   }
+  // An unfinished export continues the newest readable manifest, whose windows may be older.
+  const std::vector<Window> windows = end.manifest.value_or(Manifest()).state.windows;
+  if (end.errors.empty() && !completions.empty() &&
+      (windows.empty() || windows.back().last_sequence < completions.front())) {
+    const std::string name = make_manifest_name(completions.front());
+    const Result<Manifest> lost = co_await read_manifest(completions.front());
+    end.errors.push_back(
+        lost.is_ok() ? make_error(ErrorCode::data_corrupt,
+                                  "an unfinished export has superseded {}/{} while that was "
+                                  "unreadable; repeat the export",
+                                  store_->get_url(), name)
+                     : lost.get_error());
+  }
   // The names may be those of the directory below a mount point, or of another store.
   const Status status = co_await check_identity();
   CIRRUS_CO_RETURN_IF_ERROR(status);

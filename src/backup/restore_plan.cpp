@@ -81,11 +81,29 @@ Result<WindowVersion> find_version_at(const TimeMatch& match) {
                                      next.get_wall_time()}));
 }
 
-// The clocks' last setting reaches `wall_time` only after the backup's end.
+// Whether a later setting of the clocks may have shown the time of `match` outside all windows.
+bool may_repeat_in_gap(const Manifest& newest, const TimeMatch& match) {
+  const TimeSample& last = newest.time_samples.back();
+  std::vector<Duration> offsets = newest.state.earlier_wall_offsets;
+  offsets.push_back(last.wall_offset);
+  const Duration match_offset = match.previous.wall_offset;
+  return std::any_of(std::ranges::find(offsets, match_offset), offsets.end(), [&](Duration offset) {
+    const UnixTime time = match.time + match_offset - offset;
+    return match.time < time && time <= last.time &&
+           std::ranges::none_of(
+               newest.state.windows,
+               [time](const Window& window) {
+                 return window.first_pass.end.time <= time && time <= window.latest_time;
+               });
+  });
+}
+
+// A later setting of the clocks reaches `wall_time` only after the backup's end, or in a gap.
 Error make_repeated_time_error(UnixTime wall_time, const TimeMatch& earlier_match) {
   return make_error(ErrorCode::not_restorable,
-                    "time {} is after the end of the backup, but the coordinators' clocks also "
-                    "showed it before they were set back; for that moment, use --version {}",
+                    "time {} is after the end of the backup or between its windows, but the "
+                    "coordinators' clocks also showed it before they were set back; for that "
+                    "moment, use --version {}",
                     format_time(wall_time), earlier_match.previous.version);
 }
 
@@ -114,7 +132,9 @@ Task<Result<WindowVersion>> resolve_time(const Repository& repository, const Man
     if (match->has_value()) matches.push_back(**match);
   }
   if (matches.empty()) co_return make_window_error(windows, "time " + format_time(wall_time));
-  if (is_after_end) co_return make_repeated_time_error(wall_time, matches.back());
+  if (is_after_end || may_repeat_in_gap(newest, matches.back())) {
+    co_return make_repeated_time_error(wall_time, matches.back());
+  }
   if (matches.size() == 1) co_return find_version_at(matches.front());
   co_return make_error(ErrorCode::not_restorable,
                        "the coordinators' clocks have shown time {} more than once, at versions {} "

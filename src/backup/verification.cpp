@@ -7,16 +7,8 @@
 namespace cirrus::backup {
 namespace {
 
-Task<Status> verify_object(const Repository& repository, const DataObject& object) {
-  constexpr size_t kReadBytes = 16 * kMebibyte;
-  const Result<std::vector<LocatedBlock>> blocks = co_await list_blocks(repository, object);
-  CIRRUS_CO_RETURN_IF_ERROR(blocks);
-  for (std::span<const LocatedBlock> remaining = *blocks; !remaining.empty();) {
-    const auto contents = co_await read_blocks(repository, take_blocks(remaining, kReadBytes));
-    CIRRUS_CO_RETURN_IF_ERROR(contents);
-  }
-  co_return Status();
-}
+// With 100 ms and 30 MB/s on each connection, objects of 8 MiB then arrive at about 1 GB/s.
+constexpr size_t kConcurrentObjectCount = 48;
 
 // Checks the relations between consecutive readable manifests.
 class ChainCheck {
@@ -55,35 +47,56 @@ class Verification {
  public:
   Verification(const Repository& repository, VerificationReport& report,
                std::function<void(const Error&)> report_problem)
-      : repository_(repository), report_(report), report_problem_(std::move(report_problem)) {}
+      : repository_(repository),
+        report_(report),
+        report_problem_(std::move(report_problem)),
+        tasks_(repository.get_runtime().get_scheduler()) {}
 
   Task<Status> verify_window(Window window) {
     SequenceNumber sequence = window.first_pass.first_sequence;
     ManifestScanner scanner(repository_, sequence, window.last_sequence);
     for (ChainCheck chain; scanner.has_next(); ++sequence) {
       const Result<Manifest> manifest = co_await scanner.read_next();
+      if (!manifest.is_ok()) chain = {};
+      results_.push_back(
+          {sequence, 0, manifest.is_ok() ? chain.check_manifest(*manifest) : manifest.to_status()});
+      std::vector<const DataObject*> objects;
+      if (manifest.is_ok()) objects = list_data_objects(*manifest);
+      for (const DataObject* object : objects) {
+        co_await tasks_.wait_until_at_most(kConcurrentObjectCount - 1);
+        tasks_.spawn(check_object(sequence, *object));
+      }
+      const Status status = co_await report_results();
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
+    co_await tasks_.join();
+    co_return co_await report_results();
+  }
+
+ private:
+  struct CheckResult {
+    SequenceNumber sequence = 0;
+    uint64_t byte_count = 0;
+    Status status;
+  };
+
+  Task<> check_object(SequenceNumber sequence, DataObject object) {
+    Status status = co_await verify_object(repository_, object);
+    results_.push_back({sequence, object.size, std::move(status)});
+  }
+
+  Task<Status> report_results() {
+    for (; !results_.empty(); results_.pop_front()) {
+      const CheckResult& result = results_.front();
       ++report_.object_count;
-      std::vector<Status> results{manifest.to_status()};
-      if (manifest.is_ok()) {
-        results.push_back(chain.check_manifest(*manifest));
-        for (const DataObject* object : list_data_objects(*manifest)) {
-          results.push_back(co_await verify_object(repository_, *object));
-          ++report_.object_count;
-          report_.byte_count += object->size;
-        }
-      } else {
-        chain = {};
-      }
-      for (const Status& result : results) {
-        if (result.is_ok()) continue;
-        const Status status = co_await record_error(sequence, result.get_error());
-        CIRRUS_CO_RETURN_IF_ERROR(status);
-      }
+      report_.byte_count += result.byte_count;
+      if (result.status.is_ok()) continue;
+      const Status status = co_await record_error(result.sequence, result.status.get_error());
+      CIRRUS_CO_RETURN_IF_ERROR(status);
     }
     co_return Status();
   }
 
- private:
   // Ignores an object that retention has deleted since the verification began.
   Task<Status> record_error(SequenceNumber sequence, Error error) {
     if (!is_damage(error)) co_return error;
@@ -103,6 +116,8 @@ class Verification {
   VerificationReport& report_;
   std::function<void(const Error&)> report_problem_;
   SequenceNumber first_needed_sequence_ = 0;
+  std::deque<CheckResult> results_;  // Not yet in the report.
+  TaskGroup tasks_;
 };
 
 }  // namespace

@@ -29,7 +29,7 @@ class S3Bucket final : public BlockingObjectStore {
   Status delete_object(const std::string& name) const override;
 
   std::string get_url() const override;
-  size_t get_max_thread_count() const override { return 32; }
+  size_t get_max_thread_count() const override { return 64; }
 
  private:
   std::string make_path(const std::string& name) const;

@@ -147,8 +147,11 @@ struct StreamBatch {
   // The versions that had not committed when the log's last record was made. They advance with
   // time, so this measures the latency of a commit. It is 0 in an idle cluster.
   Version commit_lag = 0;
+  // Set if the log has applied SubscribeRequest::group_end_version. Each entry then has its stream.
+  bool has_all_streams = false;
+  std::vector<StreamId> entry_streams;
   CIRRUS_FIELDS((1, entries), (2, end_version), (3, known_committed_version), (4, is_contended),
-                (5, is_paused), (6, commit_lag));
+                (5, is_paused), (6, commit_lag), (14, has_all_streams), (15, entry_streams));
 };
 
 // Streams the entries of `stream` after `position`. Use it through StreamCursor. The stream ends
@@ -168,8 +171,11 @@ struct SubscribeRequest {
   Duration heartbeat_interval{};
   // Names the subscription in a StreamDemandMessage. The log never pauses one with id 0.
   uint64_t subscription_id = 0;
+  // Requests the entries of all the log's streams, in one scan that ends at this version.
+  std::optional<Version> group_end_version;
   CIRRUS_FIELDS((1, stream), (2, position), (3, end_version), (4, is_committed_only),
-                (5, skips_trimmed_versions), (6, heartbeat_interval), (7, subscription_id));
+                (5, skips_trimmed_versions), (6, heartbeat_interval), (7, subscription_id),
+                (15, group_end_version));
 };
 
 // What a subscriber needs sooner than a paused stream delivers it.

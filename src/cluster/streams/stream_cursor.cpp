@@ -27,11 +27,11 @@ class StreamCursor::Implementation {
         runtime_(transport.get_runtime()),
         views_(views),
         stream_(stream),
-        options_(options),
+        options_(std::move(options)),
         position_(position),
         known_committed_version_(position),
         last_subscription_id_(runtime_.get_random().draw_bits()),
-        failover_(options.local_node, last_subscription_id_, options.fails_at_first_trim) {}
+        failover_(options_.local_node, last_subscription_id_, options_.fails_at_first_trim) {}
 
   Task<Result<CursorBatch>> read_next() {
     if (views_.get() == nullptr) co_await views_.wait_for_generation(0);
@@ -216,6 +216,12 @@ class StreamCursor::Implementation {
       request.end_version = group.last_surviving_version.value_or(next->begin_version);
     }
     if (group.last_readable_version.has_value()) request.end_version = group.last_readable_version;
+    const auto is_in_group = [&](StreamId stream) {
+      return std::prev(next)->get_group_index(stream) == std::prev(next)->get_group_index(stream_);
+    };
+    if (options_.group.has_value() && std::ranges::all_of(options_.group->streams, is_in_group)) {
+      request.group_end_version = options_.group->end_version;
+    }
     if (options_.reports_demand) request.subscription_id = ++last_subscription_id_;
     subscription_.emplace(Subscription{transport_.open_stream(replica.get_endpoint(), request),
                                        replica.node.id, request.end_version, runtime_.get_time(),
@@ -290,8 +296,8 @@ class StreamCursor::Implementation {
 
 StreamCursor::StreamCursor(rpc::Transport& transport, ViewHolder& views, StreamId stream,
                            Version position, StreamCursorOptions options)
-    : implementation_(
-          std::make_unique<Implementation>(transport, views, stream, position, options)) {}
+    : implementation_(std::make_unique<Implementation>(transport, views, stream, position,
+                                                       std::move(options))) {}
 
 StreamCursor::~StreamCursor() = default;
 

@@ -6,6 +6,12 @@
 
 namespace cirrus {
 
+// Streams that a reader needs through `end_version`.
+struct GroupSpan {
+  std::vector<StreamId> streams;
+  Version end_version = 0;
+};
+
 struct StreamCursorOptions {
   // Whether to deliver only committed versions. Such a cursor never rolls back, and is told of
   // progress without entries only a few times a second.
@@ -22,6 +28,9 @@ struct StreamCursorOptions {
   NodeId local_node = 0;
   // The timeline of the initial position, if it was not read under the current view.
   std::optional<Version> timeline;
+  // If the log group of the cursor's stream has all of these, the cursor requests all its streams.
+  // StreamBatch::has_all_streams tells whether a batch has them.
+  std::optional<GroupSpan> group;
 };
 
 struct CursorBatch {

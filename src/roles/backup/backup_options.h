@@ -12,13 +12,12 @@ struct BackupOptions {
   Duration time_sample_interval = 50ms;
 
   size_t page_bytes = 256 * kKibibyte;
-  // A task writes an object once it has buffered this much, which bounds its memory.
+  // A task writes an object once it has buffered this much of pages, or half of it of mutations.
   size_t object_bytes = 8 * kMebibyte;
-  // One task combines this many streams into its objects.
-  size_t streams_per_task = 16;
-  // A snapshot pass runs one task for each team, up to this count.
+  // A snapshot pass runs one task for each team or worker, up to this count.
   size_t max_snapshot_task_count = 96;
-  // A step of a clone or an export returns about this much of rows, and as much of mutations.
+  // A step of a clone or an export returns about this much of rows, and as much of mutations,
+  // or up to eight times that while it lags.
   size_t tenant_copy_step_bytes = 2 * kMebibyte;
 
   // A snapshot pass begins once the mutations since the last one exceed its size, so that a restore

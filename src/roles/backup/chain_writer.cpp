@@ -4,22 +4,14 @@
 #include "backup/history_check.h"
 #include "base/probe.h"
 #include "protocol/revocation_messages.h"
-#include "runtime/combinators.h"
 
 namespace cirrus::backup {
-namespace {
-
-constexpr int kMaxTaskAttemptCount = 3;
-
-}  // namespace
 
 Task<Error> ChainWriter::write_manifests() {
   Runtime& runtime = context_.role.runtime;
   const Status shortening = co_await write_shortened_windows();
   CIRRUS_CO_RETURN_IF_ERROR(shortening);
   for (bool has_gap = !context_.can_continue_chain();;) {
-    co_await sleep_for(std::max<Duration>(next_manifest_time_ - runtime.get_time(), 0s));
-    next_manifest_time_ = runtime.get_time() + context_.options.manifest_interval;
     Task<Result<Manifest>> build = has_gap ? build_first_manifest() : build_next_manifest();
     Result<Manifest> manifest = co_await std::move(build);
     has_gap = !manifest.is_ok() && is_gap(manifest.get_error());
@@ -55,8 +47,10 @@ Task<Status> ChainWriter::write_shortened_windows() {
 
 Task<Result<Manifest>> ChainWriter::build_first_manifest() {
   copier_.reset();
-  delta_cursor_.reset();
-  unused_deltas_.clear();
+  pipeline_.reset();
+  Runtime& runtime = context_.role.runtime;
+  co_await sleep_for(std::max<Duration>(next_manifest_time_ - runtime.get_time(), 0s));
+  next_manifest_time_ = runtime.get_time() + context_.options.manifest_interval;
   MetadataFollower& follower = context_.role.metadata;
   while (true) {
     // The chain resumes after any lossy recovery, and its replacement of rows.
@@ -77,94 +71,15 @@ Task<Result<Manifest>> ChainWriter::build_first_manifest() {
   }
 }
 
-Status ChainWriter::check_continuity() const {
-  const Manifest& manifest = context_.get_manifest();
-  return check_history(get_view().state, manifest.history, manifest.end_version);
-}
-
 Task<Result<Manifest>> ChainWriter::build_next_manifest() {
-  // The sample also proves that the view is current, as check_history() requires.
-  const TimeSample newest_sample = co_await context_.sampler.wait_for_next_sample();
-  CIRRUS_CO_RETURN_IF_ERROR(check_continuity());
-  Manifest manifest = continue_chain(context_.get_manifest());
-  manifest.end_version =
-      choose_end_version(manifest.begin_version, newest_sample.version, get_view().state);
-  if (manifest.end_version < newest_sample.version) next_manifest_time_ = {};
-
-  DeltaTranslator translator(manifest.layout);
-  Status status = co_await read_deltas(manifest.end_version, translator);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  CIRRUS_CO_RETURN_IF_ERROR(check_continuity());
-  manifest.history = make_history_mark(get_view().state);
-  manifest.layout = translator.get_layout();
-  manifest.catalog_changes = translator.get_catalog_changes();
-  status = co_await copy_mutations(manifest, translator.list_assignments());
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-
-  for (const TimeSample& sample : context_.sampler.take_samples(manifest.end_version)) {
-    add_time_sample(manifest, sample);
+  if (!pipeline_.has_value()) pipeline_.emplace(context_, next_manifest_time_);
+  Result<Manifest> manifest = co_await pipeline_->build_manifest();
+  CIRRUS_CO_RETURN_IF_ERROR(manifest);
+  for (const TimeSample& sample : context_.sampler.take_samples(manifest->end_version)) {
+    add_time_sample(*manifest, sample);
   }
-  if (copier_.has_value()) copier_->move_pages_to(manifest);
+  if (copier_.has_value()) copier_->move_pages_to(*manifest);
   co_return manifest;
-}
-
-Task<Status> ChainWriter::read_deltas(Version end_version, DeltaTranslator& translator) {
-  if (!delta_cursor_.has_value()) {
-    delta_position_ = context_.get_manifest().end_version;
-    delta_cursor_.emplace(context_.role.transport, context_.role.views, kMetadataDeltaStream,
-                          delta_position_, StreamCursorOptions{.is_committed_only = true});
-  }
-  StreamCursor& cursor = *delta_cursor_;
-  while (delta_position_ < end_version) {
-    Result<CursorBatch> next = co_await cursor.read_next();
-    CIRRUS_CO_RETURN_IF_ERROR(next);
-    CIRRUS_CO_RETURN_IF_ERROR(check_continuity());
-    std::ranges::move(next->batch.entries, std::back_inserter(unused_deltas_));
-    delta_position_ = next->batch.end_version;
-  }
-  for (; !unused_deltas_.empty(); unused_deltas_.pop_front()) {
-    const StreamEntry& entry = unused_deltas_.front();
-    if (entry.version > end_version) break;
-    const Result<MetadataStreamEntry> decoded = deserialize<MetadataStreamEntry>(entry.payload);
-    CIRRUS_CO_RETURN_IF_ERROR(decoded);
-    if (const std::optional<MetadataDelta>& delta = decoded->delta) {
-      CIRRUS_CO_RETURN_IF_ERROR(translator.apply_delta(*delta, entry.version));
-    }
-  }
-  co_return Status();
-}
-
-Task<Status> ChainWriter::copy_mutations(Manifest& manifest,
-                                         std::vector<StreamAssignment> streams) {
-  std::vector<Task<Result<CopyMutationsReply>>> tasks;
-  for (std::span<const StreamAssignment> remaining = streams; !remaining.empty();) {
-    const auto part =
-        remaining.first(std::min(remaining.size(), context_.options.streams_per_task));
-    tasks.push_back(run_mutation_task(tasks.size(), {context_.make_task_context(),
-                                                     manifest.begin_version,
-                                                     manifest.end_version,
-                                                     manifest.history,
-                                                     get_view().get_generation().id,
-                                                     {part.begin(), part.end()}}));
-    remaining = remaining.subspan(part.size());
-  }
-  std::vector<Result<CopyMutationsReply>> replies = co_await run_all(std::move(tasks));
-  for (Result<CopyMutationsReply>& reply : replies) {
-    CIRRUS_CO_RETURN_IF_ERROR(reply);
-    std::ranges::move(reply->objects, std::back_inserter(manifest.mutation_objects));
-  }
-  co_return Status();
-}
-
-Task<Result<CopyMutationsReply>> ChainWriter::run_mutation_task(size_t index,
-                                                                CopyMutationsRequest request) {
-  for (int attempt = 1;; ++attempt) {
-    Result<CopyMutationsReply> reply = co_await context_.dispatcher.run_task(index, request);
-    if (reply.is_ok() || is_gap(reply.get_error()) || attempt == kMaxTaskAttemptCount) {
-      co_return reply;
-    }
-    context_.chain_error = reply.get_error();
-  }
 }
 
 // Begins a snapshot pass with the manifest.

@@ -2,9 +2,8 @@
 
 #include "backup/repository.h"
 #include "backup/revocation_objects.h"
-#include "cluster/streams/stream_cursor.h"
-#include "roles/backup/delta_translator.h"
 #include "roles/backup/snapshot_copier.h"
+#include "roles/backup/span_pipeline.h"
 
 namespace cirrus::backup {
 
@@ -25,24 +24,16 @@ class ChainWriter {
   Task<Result<Manifest>> build_next_manifest();
   Task<Status> commit_manifest(Manifest manifest);
   Task<Status> write_shortened_windows();
-  Task<Status> read_deltas(Version end_version, DeltaTranslator& translator);
-  Task<Status> copy_mutations(Manifest& manifest, std::vector<StreamAssignment> streams);
-  Task<Result<CopyMutationsReply>> run_mutation_task(size_t index, CopyMutationsRequest request);
   Task<Status> write_catalog(Manifest& manifest);
   Task<Status> write_revocations(ChainState& state);
 
   const ClusterView& get_view() const { return *context_.role.views.get(); }
-  // Fails if the cluster's history no longer continues the context's manifest.
-  Status check_continuity() const;
 
   ManagerContext& context_;
   const Repository& repository_;
-  Instant next_manifest_time_;
+  Instant next_manifest_time_;  // The earliest one after a gap.
 
-  std::optional<StreamCursor> delta_cursor_;
-  Version delta_position_ = 0;
-  std::deque<StreamEntry> unused_deltas_;  // Up to `delta_position_`.
-
+  std::optional<SpanPipeline> pipeline_;
   std::optional<SnapshotCopier> copier_;
   RevocationWriter revocations_;
   std::vector<uint64_t> revoked_ids_;  // The node's list.

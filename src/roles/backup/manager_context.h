@@ -22,7 +22,11 @@ struct ManagerContext {
   const BackupOptions& options;
   BackupConfiguration configuration;
   TimeSampler sampler{role, options.time_sample_interval};
-  TaskDispatcher dispatcher{role};
+  TaskDispatcher mutation_dispatcher{role, configuration.destination,
+                                     CopyMutationsRequest::kMaxCountPerWorker,
+                                     options.manifest_interval};
+  TaskDispatcher page_dispatcher{role, configuration.destination,
+                                 CopyPagesRequest::kMaxCountPerWorker, options.manifest_interval};
 
   // The newest manifest that is known to be durable.
   std::optional<Manifest> manifest;

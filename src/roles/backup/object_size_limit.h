@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "runtime/runtime.h"
 
 namespace cirrus::backup {
 
-// The size of a worker's next object of pages. Over a slow link it shrinks, so that the upload ends
-// within the task's timeout and kMaxPageDelay.
+// The size of a worker's next object. Over a slow link it shrinks, so that the upload ends within
+// the task's timeout and kMaxPageDelay.
 class ObjectSizeLimit {
  public:
   explicit ObjectSizeLimit(size_t max_bytes) : max_bytes_(max_bytes), bytes_(max_bytes) {}
@@ -29,6 +29,16 @@ class ObjectSizeLimit {
  private:
   size_t max_bytes_;
   size_t bytes_;
+};
+
+// It also records an upload whose task is cancelled.
+struct UploadTimer {
+  Runtime& runtime;
+  ObjectSizeLimit& size_limit;
+  size_t byte_count = 0;
+  Instant start_time = runtime.get_time();
+
+  ~UploadTimer() { size_limit.record_upload(byte_count, runtime.get_time() - start_time); }
 };
 
 }  // namespace cirrus::backup

@@ -7,16 +7,6 @@ constexpr Duration kPageTimeout = 3s;
 // A task ends after this many manifest intervals, so that its pages arrive within kMaxPageDelay.
 constexpr int kTaskIntervalCount = 4;
 
-// It also records an upload whose task is cancelled.
-struct UploadTimer {
-  Runtime& runtime;
-  ObjectSizeLimit& size_limit;
-  size_t byte_count = 0;
-  Instant start_time = runtime.get_time();
-
-  ~UploadTimer() { size_limit.record_upload(byte_count, runtime.get_time() - start_time); }
-};
-
 void add_rows(const KeyValueList& rows, DataObjectBuilder& builder) {
   KeyValueList block;
   for (auto row = rows.begin(); row != rows.end(); block.clear()) {

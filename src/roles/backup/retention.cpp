@@ -9,10 +9,16 @@ namespace cirrus::backup {
 namespace {
 
 // It leaves threads or connections of the store for the manifests.
-constexpr size_t kConcurrentDeletionCount = 4;
+constexpr size_t kConcurrentDeletionCount = 24;
 constexpr size_t kListedNameCount = 1000;
 // A delayed task may create an object after the deletion of its sequence number.
 constexpr SequenceNumber kLateObjectSequenceCount = 1000;
+constexpr Duration kConfirmationTimeout = 3s;
+
+Task<> store_error(Task<Status> task, Status& status) {
+  Status result = co_await std::move(task);
+  if (!result.is_ok()) status = std::move(result);
+}
 
 }  // namespace
 
@@ -106,15 +112,51 @@ Task<Status> Retention::delete_objects_before(SequenceNumber end_sequence) {
   co_return Status();
 }
 
+bool Retention::has_listed_manifests(SequenceNumber end_sequence) const {
+  const Manifest& newest = context_.get_manifest();
+  return end_sequence > find_first_needed_sequence(newest.sequence, newest.state);
+}
+
+// The creation of a manifest fences every other deletion. A manager that is cut off from the
+// cluster would otherwise miss a longer retention, a stop, a restore's lease and another writer.
+Task<Status> Retention::confirm_manager() {
+  RoleContext role = context_.role;
+  const Instant start_time = role.runtime.get_time();
+  if (start_time < confirmation_end_time_) co_return Status();
+  const Error refusal{ErrorCode::operation_cancelled, {}};
+  // A read version proves that the generation, and so the controller of the view, is current.
+  const std::optional<TimeSample> sample =
+      co_await run_with_timeout(context_.sampler.wait_for_next_sample(), kConfirmationTimeout);
+  if (!sample.has_value()) co_return refusal;
+  auto call = role.transport.call({role.views.get()->controller, kControllerService},
+                                  ControllerStatusRequest{});
+  const Result<ControllerStatus> controller = co_await call.get_result(kConfirmationTimeout);
+  co_await role.metadata.wait_for_position(sample->version, kConfirmationTimeout);
+  const std::optional<ClusterView> view = controller.is_ok() ? controller->view : std::nullopt;
+  if (!view.has_value() || view->state.configuration.backup != context_.configuration ||
+      role.metadata.get_position() < sample->version) {
+    co_return refusal;
+  }
+  const Result<ChainEnd> end = co_await repository_.find_chain_end();
+  CIRRUS_CO_RETURN_IF_ERROR(end);
+  if (end->next_sequence != context_.next_sequence) co_return refusal;
+  confirmation_end_time_ = start_time + kConfirmationTimeout;
+  co_return Status();
+}
+
 // Another store at this URL would have manifests with the same names. Those that the newest
 // manifest still lists are deleted in order.
 Task<Status> Retention::delete_manifests(SequenceNumber first_sequence,
                                          SequenceNumber end_sequence) {
   for (SequenceNumber sequence = first_sequence; sequence < end_sequence;) {
-    const Manifest& newest = context_.get_manifest();
-    const bool is_listed = end_sequence > find_first_needed_sequence(newest.sequence, newest.state);
+    const bool is_listed = has_listed_manifests(end_sequence);
+    if (is_listed) {
+      const Status confirmation = co_await confirm_manager();
+      CIRRUS_CO_RETURN_IF_ERROR(confirmation);
+    }
     std::vector<std::string> names;
-    while (sequence < end_sequence && names.size() < (is_listed ? 1 : kConcurrentDeletionCount)) {
+    while (sequence < end_sequence &&
+           names.size() < (is_listed ? 1 : 4 * kConcurrentDeletionCount)) {
       names.push_back(make_manifest_name(sequence++));
     }
     const Status status = co_await delete_objects(std::move(names));
@@ -147,18 +189,18 @@ Task<Status> Retention::delete_data_objects(SequenceNumber first_sequence,
 Task<Status> Retention::delete_objects(std::vector<std::string> names) {
   const Status identity = co_await repository_.check_identity();
   CIRRUS_CO_RETURN_IF_ERROR(identity);
-  while (!names.empty()) {
+  Status status;
+  TaskGroup deletions(context_.role.runtime.get_scheduler());
+  for (std::string& name : names) {
+    co_await deletions.wait_until_at_most(kConcurrentDeletionCount - 1);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
     if (context_.is_restore_running() || !context_.check_ownership().is_ok()) {
       co_return Error{ErrorCode::operation_cancelled, {}};
     }
-    std::vector<Task<Status>> deletions;
-    for (; !names.empty() && deletions.size() < kConcurrentDeletionCount; names.pop_back()) {
-      deletions.push_back(repository_.get_store().delete_object(names.back()));
-    }
-    const std::vector<Status> statuses = co_await run_all(std::move(deletions));
-    for (const Status& status : statuses) CIRRUS_CO_RETURN_IF_ERROR(status);
+    deletions.spawn(store_error(repository_.get_store().delete_object(std::move(name)), status));
   }
-  co_return Status();
+  co_await deletions.join();
+  co_return status;
 }
 
 }  // namespace cirrus::backup

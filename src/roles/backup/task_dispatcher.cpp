@@ -2,13 +2,15 @@
 
 #include <set>
 
+#include "backup/history_check.h"
 #include "cluster/status/cluster_health.h"
+#include "runtime/ticks.h"
 
 namespace cirrus::backup {
 namespace {
 
 constexpr Duration kRefreshInterval = 5s;
-constexpr Duration kAvoidanceDuration = 30s;
+constexpr Duration kProbeInterval = 500ms;
 // One node that copied the streams of 95 teams lagged by 10 s (journal/fleet.md).
 constexpr size_t kTeamsPerWorker = 16;
 
@@ -40,23 +42,34 @@ std::vector<Address> select_workers(const std::vector<NodeStatus>& nodes, const 
   return workers;
 }
 
-TaskDispatcher::TaskDispatcher(RoleContext context)
-    : context_(context), tasks_(context.runtime.get_scheduler()) {
+TaskDispatcher::TaskDispatcher(RoleContext context, BackupDestination destination,
+                               size_t max_tasks_per_worker, Duration normal_duration)
+    : context_(context),
+      destination_(std::move(destination)),
+      table_(context.node.address, max_tasks_per_worker, normal_duration),
+      tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(refresh_workers());
+  tasks_.spawn(start_probes());
 }
 
-Address TaskDispatcher::choose_worker(size_t index) {
-  const Instant now = context_.runtime.get_time();
-  std::erase_if(avoidance_end_times_, [now](const auto& entry) { return entry.second <= now; });
-  for (size_t offset = 0; offset < workers_.size(); ++offset) {
-    const Address& worker = workers_[(index + offset) % workers_.size()];
-    if (!avoidance_end_times_.contains(worker)) return worker;
+Task<> TaskDispatcher::start_probes() {
+  for (;; co_await sleep_until_tick(context_.runtime, kProbeInterval)) {
+    for (Address& worker : table_.begin_probes(context_.runtime.get_time())) {
+      tasks_.spawn(probe_worker(std::move(worker)));
+    }
+    // The estimates change with time.
+    table_changed_.notify_all();
   }
-  return context_.node.address;
+}
+
+Task<> TaskDispatcher::probe_worker(Address worker) {
+  auto call = context_.transport.call({worker, kBackupService}, CheckStoreRequest{destination_});
+  const Result<rpc::Empty> reply = co_await call.get_result(kTaskTimeout);
+  table_.end_probe(worker, reply.is_ok(), context_.runtime.get_time());
 }
 
 Error TaskDispatcher::record_failure(const Address& worker, Error error) {
-  avoidance_end_times_[worker] = context_.runtime.get_time() + kAvoidanceDuration;
+  if (!is_gap(error)) table_.record_failure(worker, context_.runtime.get_time());
   if (error.message.empty()) error.message = get_error_definition(error.code).description;
   return make_error(error.code, "node {}: {}", worker.to_string(), error.message);
 }
@@ -67,8 +80,8 @@ Task<> TaskDispatcher::refresh_workers() {
                                         ListNodesRequest{});
     const Result<ListNodesReply> reply = co_await call.get_result(kRefreshInterval);
     if (!reply.is_ok()) continue;
-    workers_ = select_workers(reply->nodes, *context_.views.get(),
-                              context_.metadata.get_metadata().get_teams().size());
+    table_.set_workers(select_workers(reply->nodes, *context_.views.get(),
+                                      context_.metadata.get_metadata().get_teams().size()));
   }
 }
 

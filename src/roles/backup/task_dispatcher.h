@@ -1,10 +1,11 @@
 #pragma once
 
-#include <map>
+#include <absl/cleanup/cleanup.h>
 
 #include "cluster/role.h"
 #include "protocol/controller_messages.h"
 #include "roles/backup/task_messages.h"
+#include "roles/backup/worker_table.h"
 
 namespace cirrus::backup {
 
@@ -13,32 +14,47 @@ namespace cirrus::backup {
 std::vector<Address> select_workers(const std::vector<NodeStatus>& nodes, const ClusterView& view,
                                     size_t team_count);
 
-// Spreads tasks over the workers. Without one, the manager's own node runs them.
+// Spreads one kind of task over the workers, as its WorkerTable decides.
 class TaskDispatcher {
  public:
-  explicit TaskDispatcher(RoleContext context);
-
-  // Tasks with the same `index` prefer the same worker. The error names the worker, and later tasks
-  // avoid it for a time.
-  template <typename Request>
-  Task<Result<typename Request::Reply>> run_task(size_t index, Request request) {
-    const Address worker = choose_worker(index);
-    auto call = context_.transport.call({worker, kBackupService}, request);
-    Result<typename Request::Reply> reply = co_await call.get_result(kTaskTimeout);
-    if (reply.is_ok()) co_return reply;
-    co_return record_failure(worker, reply.get_error());
-  }
-
- private:
   static constexpr Duration kTaskTimeout = 60s;
 
-  Address choose_worker(size_t index);
+  TaskDispatcher(RoleContext context, BackupDestination destination, size_t max_tasks_per_worker,
+                 Duration normal_duration);
+
+  // Waits for a worker, which `timeout` excludes. The error names the worker.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> run_task(Request request, Duration timeout = kTaskTimeout) {
+    std::optional<Address> choice;
+    while (!(choice = table_.begin_task(context_.runtime.get_time())).has_value()) {
+      co_await table_changed_.wait();
+    }
+    const Address worker = *choice;
+    const Instant start_time = context_.runtime.get_time();
+    const absl::Cleanup end_task = [&] {
+      table_.end_task(worker, start_time);
+      table_changed_.notify_all();
+    };
+    auto call = context_.transport.call({worker, kBackupService}, request);
+    Result<typename Request::Reply> reply = co_await call.get_result(timeout);
+    if (!reply.is_ok()) co_return record_failure(worker, reply.get_error());
+    const Instant now = context_.runtime.get_time();
+    table_.record_success(worker, now - start_time, now);
+    co_return reply;
+  }
+
+  size_t count_workers() const { return table_.list_usable_workers().size(); }
+
+ private:
   Error record_failure(const Address& worker, Error error);
   Task<> refresh_workers();
+  Task<> start_probes();
+  Task<> probe_worker(Address worker);
 
   RoleContext context_;
-  std::vector<Address> workers_;
-  std::map<Address, Instant> avoidance_end_times_;
+  BackupDestination destination_;
+  WorkerTable table_;
+  Condition table_changed_;
   TaskGroup tasks_;
 };
 

@@ -30,7 +30,9 @@ struct StreamAssignment {
 
 struct CopyMutationsReply {
   std::vector<DataObject> objects;
-  CIRRUS_FIELDS((1, objects));
+  // Set if the objects end at this version, which lies between the bounds of the request.
+  std::optional<Version> reached_version;
+  CIRRUS_FIELDS((1, objects), (2, reached_version));
 };
 
 // Copies (begin_version, end_version] of the streams. Fails with stream_trimmed or history_diverged
@@ -38,6 +40,7 @@ struct CopyMutationsReply {
 struct CopyMutationsRequest {
   static constexpr rpc::MessageSpec kSpec{"backup.copy_mutations"};
   using Reply = CopyMutationsReply;
+  static constexpr size_t kMaxCountPerWorker = 8;
 
   TaskContext context;
   Version begin_version = 0;
@@ -45,19 +48,31 @@ struct CopyMutationsRequest {
   HistoryMark history;          // Of `end_version`.
   GenerationId generation = 0;  // Of the view from which `history` derives.
   std::vector<StreamAssignment> streams;
+  // If set, the task may stop reading after this time, and report its progress.
+  std::optional<Duration> max_read_duration;
   CIRRUS_FIELDS((1, context), (2, begin_version), (3, end_version), (4, history), (5, generation),
-                (6, streams));
+                (6, streams), (7, max_read_duration));
 };
 
 // Copies a non-empty prefix of `range`, in pages at or after the committed `min_version`.
 struct CopyPagesRequest {
   static constexpr rpc::MessageSpec kSpec{"backup.copy_pages"};
   using Reply = PageObject;
+  static constexpr size_t kMaxCountPerWorker = 6;
 
   TaskContext context;
   KeyRange range;
   Version min_version = 0;
   CIRRUS_FIELDS((1, context), (2, range), (3, min_version));
+};
+
+// Fails unless the node can read the identity of `destination`.
+struct CheckStoreRequest {
+  static constexpr rpc::MessageSpec kSpec{"backup.check_store"};
+  using Reply = rpc::Empty;
+
+  BackupDestination destination;
+  CIRRUS_FIELDS((1, destination));
 };
 
 }  // namespace cirrus::backup

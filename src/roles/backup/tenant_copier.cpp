@@ -7,6 +7,9 @@
 namespace cirrus::backup {
 namespace {
 
+constexpr Version kLagPerStepSize = kVersionsPerSecond / 8;
+constexpr Version kMaxStepSizeFactor = 8;
+
 Status check_cursor(const TenantCopyCursor& cursor, TenantId tenant) {
   const KeyRange range = get_tenant_range(tenant);
   const auto is_valid = [&range](const OwnedRange& owned) {
@@ -57,7 +60,11 @@ Task<Result<TenantCopyStep>> TenantCopier::copy_step(CopyTenantRequest request) 
       options_.tenant_copy_step_bytes};
   const Result<FetchPageReply> page = co_await fetch_page(context_, fetch, replica_index);
   CIRRUS_CO_RETURN_IF_ERROR(page);
-  StepMutations changes(request.tenant, *cursor, page->version, options_.tenant_copy_step_bytes);
+  // With one size, a copy whose steps take longer than the commits of that size would never end.
+  const Version size_factor = std::clamp<Version>(
+      (page->version - cursor->version) / kLagPerStepSize, 1, kMaxStepSizeFactor);
+  StepMutations changes(request.tenant, *cursor, page->version,
+                        static_cast<size_t>(size_factor) * options_.tenant_copy_step_bytes);
   const Status status = co_await read_changes(cursor->version, changes);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   // A recovery during the step may have lost the versions that it has read.

@@ -50,6 +50,13 @@ Task<TimeSample> TimeSampler::wait_for_next_sample() {
   co_return last_sample_;
 }
 
+std::optional<Version> TimeSampler::find_last_version(Version begin_version,
+                                                      Version end_version) const {
+  const auto next = std::ranges::upper_bound(samples_, end_version, {}, &TimeSample::version);
+  if (next == samples_.begin() || std::prev(next)->version <= begin_version) return std::nullopt;
+  return std::prev(next)->version;
+}
+
 std::vector<TimeSample> TimeSampler::take_samples(Version version) {
   std::vector<TimeSample> samples;
   for (; !samples_.empty() && samples_.front().version <= version; samples_.pop_front()) {

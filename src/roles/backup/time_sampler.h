@@ -18,6 +18,9 @@ class TimeSampler {
 
   Task<TimeSample> wait_for_next_sample();
 
+  // Returns the version of the last sample in (begin_version, end_version].
+  std::optional<Version> find_last_version(Version begin_version, Version end_version) const;
+
   // Removes and returns the samples up to `version`.
   std::vector<TimeSample> take_samples(Version version);
 

@@ -1,8 +1,6 @@
 #include "roles/backup/worker.h"
 
-#include "backup/history_check.h"
 #include "cluster/streams/stream_span_reader.h"
-#include "roles/backup/mutation_collector.h"
 #include "roles/backup/page_copy.h"
 
 namespace cirrus::backup {
@@ -12,16 +10,10 @@ constexpr Duration kQueueTimeout = 20s;
 
 }  // namespace
 
-struct Worker::MutationTask {
-  const CopyMutationsRequest& request;
-  Repository repository;
-  DataObjectBuilder builder;
-  CopyMutationsReply reply;
-};
-
 void Worker::add_handlers(rpc::Service& service) {
   service.add_handler(this, &Worker::handle_copy_mutations);
   service.add_handler(this, &Worker::handle_copy_pages);
+  service.add_handler(this, &Worker::handle_check_store);
   service.add_handler(this, &Worker::handle_read_wall_clock);
   service.add_handler(this, &Worker::handle_measure_clocks);
 }
@@ -76,47 +68,15 @@ Task<Result<CopyMutationsReply>> Worker::handle_copy_mutations(CopyMutationsRequ
     co_return make_error(ErrorCode::unavailable, "the node has no view of generation {}",
                          request.generation);
   }
-
-  MutationTask task{request, *repository};
-  for (const StreamAssignment& stream : request.streams) {
-    const Status status = co_await copy_stream(task, stream);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-  }
-  // A cursor skips the versions that a lossy recovery has lost.
-  CIRRUS_CO_RETURN_IF_ERROR(
-      check_history(context_.views.get()->state, request.history, request.end_version));
-  const Status status = co_await write_mutation_object(task);
-  CIRRUS_CO_RETURN_IF_ERROR(status);
-  co_return std::move(task.reply);
+  co_return co_await copy_mutations(context_, options_, *repository, mutation_uploads_,
+                                    std::move(request));
 }
 
-Task<Status> Worker::copy_stream(MutationTask& task, const StreamAssignment& stream) {
-  const Version end_version = task.request.end_version;
-  StreamSpanReader reader(context_, stream.team, task.request.begin_version);
-  MutationCollector collector(stream.changes, options_.page_bytes, task.builder);
-  while (reader.get_position() < end_version) {
-    const Result<std::vector<StreamEntry>> entries = co_await reader.read_entries(end_version);
-    CIRRUS_CO_RETURN_IF_ERROR(entries);
-    for (const StreamEntry& entry : *entries) {
-      CIRRUS_CO_RETURN_IF_ERROR(collector.add_entry(entry.version, entry.payload));
-    }
-    if (task.builder.get_byte_size() + collector.get_buffered_bytes() >= options_.object_bytes) {
-      collector.flush_blocks();
-      const Status status = co_await write_mutation_object(task);
-      CIRRUS_CO_RETURN_IF_ERROR(status);
-    }
-  }
-  collector.flush_blocks();
-  co_return Status();
-}
-
-Task<Status> Worker::write_mutation_object(MutationTask& task) {
-  if (task.builder.is_empty()) co_return Status();
-  Result<DataObject> object = co_await task.builder.write_object(
-      task.repository, task.request.context.sequence, "mutations");
-  CIRRUS_CO_RETURN_IF_ERROR(object);
-  task.reply.objects.push_back(*std::move(object));
-  co_return Status();
+Task<Result<rpc::Empty>> Worker::handle_check_store(CheckStoreRequest request) {
+  const Result<Repository> repository =
+      co_await Repository::open_destination(context_.runtime, std::move(request.destination));
+  CIRRUS_CO_RETURN_IF_ERROR(repository);
+  co_return rpc::Empty{};
 }
 
 }  // namespace cirrus::backup

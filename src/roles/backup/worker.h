@@ -4,7 +4,7 @@
 #include "cluster/clock_measurement.h"
 #include "cluster/role.h"
 #include "roles/backup/backup_options.h"
-#include "roles/backup/object_size_limit.h"
+#include "roles/backup/mutation_copy.h"
 #include "roles/backup/task_messages.h"
 #include "rpc/service.h"
 #include "runtime/semaphore.h"
@@ -21,27 +21,23 @@ class Worker {
   void add_handlers(rpc::Service& service);
 
  private:
-  static constexpr size_t kMaxMutationTaskCount = 4;
-  static constexpr size_t kMaxPageTaskCount = 6;
-
-  struct MutationTask;
-
   Task<Result<CopyMutationsReply>> handle_copy_mutations(CopyMutationsRequest request);
   Task<Result<PageObject>> handle_copy_pages(CopyPagesRequest request);
+  Task<Result<rpc::Empty>> handle_check_store(CheckStoreRequest request);
   Result<WallClockReply> handle_read_wall_clock(const WallClockRequest& request);
   Task<Result<MeasureClocksReply>> handle_measure_clocks(MeasureClocksRequest request);
 
   // Waits for `permit`, and checks that this node sees the store of `destination`.
   Task<Result<Repository>> begin_task(Semaphore::Permit& permit, BackupDestination destination);
-  Task<Status> copy_stream(MutationTask& task, const StreamAssignment& stream);
-  Task<Status> write_mutation_object(MutationTask& task);
 
   RoleContext context_;
   const BackupOptions& options_;
   std::optional<Repository> repository_;
   ObjectSizeLimit page_object_limit_{options_.object_bytes};
-  Semaphore mutation_permits_{kMaxMutationTaskCount};
-  Semaphore page_permits_{kMaxPageTaskCount};
+  // Smaller objects reach the store sooner, over more connections.
+  MutationUploads mutation_uploads_{options_.object_bytes / 2};
+  Semaphore mutation_permits_{CopyMutationsRequest::kMaxCountPerWorker};
+  Semaphore page_permits_{CopyPagesRequest::kMaxCountPerWorker};
 };
 
 }  // namespace cirrus::backup

@@ -5,16 +5,19 @@
 namespace cirrus::controller {
 namespace {
 
-// A log pauses growth once its disk has less than three times its size above the reserve.
-constexpr uint64_t kFreeSpaceFactor = 12;
+// A log pauses growth once its disk has less than three times its size above the reserve, where a
+// size counts up to kMaxCountedLogBytes. The hold ends before: at six times a small size, and when
+// a large log has half of the space.
+constexpr uint64_t kFreeSpaceFactor = 5;
+constexpr uint64_t kMaxCountedLogBytes = 512 * kMebibyte;
 constexpr size_t kMaxHeldGenerationCount = 32;
 
 bool can_logs_grow(const NodeReport& report, uint64_t max_log_bytes) {
   uint64_t log_bytes = 0;
   for (const RoleHealth& role : report.roles) log_bytes += role.reclaimable_bytes;
   const DiskSpace& space = report.disk_space;
-  const uint64_t needed_bytes =
-      compute_disk_reserve(space.total_bytes) + kFreeSpaceFactor * log_bytes;
+  const uint64_t needed_bytes = compute_disk_reserve(space.total_bytes) + log_bytes +
+                                kFreeSpaceFactor * std::min(log_bytes, kMaxCountedLogBytes);
   return log_bytes == 0 || (log_bytes <= max_log_bytes && needed_bytes <= space.available_bytes);
 }
 

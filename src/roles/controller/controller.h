@@ -98,7 +98,7 @@ struct ControllerOptions {
   uint32_t max_listed_shard_count = 1000;
 
   // The limits of BackupHold.
-  uint64_t max_backup_hold_bytes = 8 * kGibibyte;
+  uint64_t max_backup_hold_bytes = 64 * kGibibyte;
   Duration backup_generation_hold_timeout = 60s;
 };
 

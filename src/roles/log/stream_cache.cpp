@@ -1,6 +1,7 @@
 #include "roles/log/stream_cache.h"
 
 #include <algorithm>
+#include <queue>
 
 namespace cirrus::log_role {
 namespace {
@@ -69,24 +70,38 @@ StreamBatch StreamCache::read(StreamId stream, Version position, Version end_ver
 
 std::optional<EntryPage> StreamCache::read_page(const EntryQuery& query, size_t max_bytes) const {
   if (query.position < begin_version_) return std::nullopt;
-  std::map<std::pair<Version, StreamId>, const StreamEntry*> selection;
+  // The streams are merged, so that the cost follows the page, and not the rest of the cache.
+  struct Remainder {
+    StreamId stream = 0;
+    std::deque<StreamEntry>::const_iterator next;
+    std::deque<StreamEntry>::const_iterator end;
+  };
+  const auto is_later = [](const Remainder& left, const Remainder& right) {
+    return std::pair(left.next->version, left.stream) >
+           std::pair(right.next->version, right.stream);
+  };
+  std::priority_queue<Remainder, std::vector<Remainder>, decltype(is_later)> remainders;
+  const auto add_remainder = [&](const Remainder& remainder) {
+    if (remainder.next != remainder.end && remainder.next->version <= query.end_version) {
+      remainders.push(remainder);
+    }
+  };
   for (const auto& [stream, queue] : queues_) {
     if (!query.streams.matches(stream)) continue;
     if (query.position < queue.evicted_version) return std::nullopt;
-    for (auto entry = find_entry_after(queue.entries, query.position);
-         entry != queue.entries.end() && entry->version <= query.end_version; ++entry) {
-      selection[{entry->version, stream}] = &*entry;
-    }
+    add_remainder({stream, find_entry_after(queue.entries, query.position), queue.entries.end()});
   }
   EntryPage page{.end_version = query.end_version};
-  size_t page_bytes = 0;
-  for (const auto& [key, entry] : selection) {
+  for (size_t page_bytes = 0; !remainders.empty();) {
+    const auto [stream, entry, end] = remainders.top();
+    remainders.pop();
     if (page_bytes >= max_bytes && entry->version > page.entries.back().version) {
       page.end_version = page.entries.back().version;
       break;
     }
-    page.entries.push_back({key.second, entry->version, entry->payload});
+    page.entries.push_back({stream, entry->version, entry->payload});
     page_bytes += compute_entry_bytes(*entry);
+    add_remainder({stream, std::next(entry), end});
   }
   return page;
 }

@@ -83,8 +83,12 @@ Task<Error> Subscriptions::send_batches(Subscriber& subscriber,
 
     const Version end_version = std::max(request.position, get_readable_version(request));
     StreamBatch batch;
-    if (end_version == request.position ||
-        store_.get_cache().covers(request.stream, request.position)) {
+    if (request.group_end_version.has_value()) {
+      Result<StreamBatch> group_batch = co_await read_all_streams(request.position, end_version);
+      if (!group_batch.is_ok()) co_return group_batch.get_error();
+      batch = *std::move(group_batch);
+    } else if (end_version == request.position ||
+               store_.get_cache().covers(request.stream, request.position)) {
       batch = store_.get_cache().read(request.stream, request.position, end_version,
                                       options_.max_batch_bytes);
     } else {
@@ -98,7 +102,8 @@ Task<Error> Subscriptions::send_batches(Subscriber& subscriber,
 
     if (request.position < get_readable_version(request)) {
       co_await wait_for_phase(TurnPhase::next_turn);
-    } else if (store_.is_closed() || request.end_version.has_value()) {
+    } else if (store_.is_closed() || request.end_version.has_value() ||
+               request.position >= request.group_end_version.value_or(request.position + 1)) {
       co_return store_.get_damage().value_or(Error{ErrorCode::end_of_stream, {}});
     } else if (request.is_committed_only) {
       const Instant now = runtime_.get_time();
@@ -135,11 +140,31 @@ void Subscriptions::send_batch(Subscriber& subscriber, StreamBatch batch,
 }
 
 Version Subscriptions::get_readable_version(const SubscribeRequest& request) const {
+  Version version =
+      request.is_committed_only ? store_.get_known_committed_version() : store_.get_last_version();
   if (request.end_version.has_value()) {
-    return std::min(*request.end_version, store_.get_last_version());
+    version = std::min(*request.end_version, store_.get_last_version());
   }
-  return request.is_committed_only ? store_.get_known_committed_version()
-                                   : store_.get_last_version();
+  return std::min(version, request.group_end_version.value_or(version));
+}
+
+Task<Result<StreamBatch>> Subscriptions::read_all_streams(Version position, Version end_version) {
+  const EntryQuery query{{.modulus = 1}, position, end_version};
+  std::optional<EntryPage> page = EntryPage{.end_version = position};
+  if (position < end_version) page = store_.get_cache().read_page(query, options_.max_batch_bytes);
+  if (!page.has_value()) {
+    CIRRUS_PROBE("log serves all its streams from disk");
+    ++disk_batch_count_;
+    Result<EntryPage> disk_page = co_await store_.read_from_disk(query);
+    CIRRUS_CO_RETURN_IF_ERROR(disk_page);
+    page = *std::move(disk_page);
+  }
+  StreamBatch batch{.end_version = page->end_version, .has_all_streams = true};
+  for (LogEntry& entry : page->entries) {
+    batch.entries.push_back({entry.version, std::move(entry.payload)});
+    batch.entry_streams.push_back(entry.stream);
+  }
+  co_return batch;
 }
 
 Task<Result<StreamBatch>> Subscriptions::read_from_disk(const SubscribeRequest& request,

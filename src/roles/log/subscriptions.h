@@ -48,6 +48,7 @@ class Subscriptions {
                   rpc::StreamWriter<StreamBatch>& writer);
   Version get_readable_version(const SubscribeRequest& request) const;
   Task<Result<StreamBatch>> read_from_disk(const SubscribeRequest& request, Version end_version);
+  Task<Result<StreamBatch>> read_all_streams(Version position, Version end_version);
 
   Task<> wait_for_next_batch(Subscriber& subscriber);
   Task<> wait_while_paused(Subscriber& subscriber, Instant deadline);

@@ -8,7 +8,6 @@ void randomize_options(Random& random, BackupOptions& options) {
   options.time_sample_interval = random.draw_duration(50ms, 200ms);
   options.page_bytes = size_t{1} << random.draw_between(9, 16);
   options.object_bytes = options.page_bytes * random.draw_between(4, 64);
-  options.streams_per_task = random.draw_between(1, 3);
   options.max_snapshot_task_count = random.draw_between(1, 4);
   options.tenant_copy_step_bytes = size_t{1} << random.draw_between(10, 16);
   options.min_snapshot_interval = random.draw_duration(0s, 10s);

@@ -175,6 +175,16 @@ TEST_F(BackupLoss, AnExportWithoutItsLastManifestIsNotReplacedByTheEarlierOne) {
   EXPECT_EQ(run_import(), "file_not_found");
   EXPECT_EQ(verify_store().problem_count, 1);
 
+  // An export that is interrupted after its first manifest.
+  const std::map<std::string, Bytes> objects = get_objects();
+  ASSERT_EQ(run_export(), "ok");
+  std::erase_if(get_objects(), [&](const auto& entry) {
+    return entry.first.starts_with("exports/") && !objects.contains(entry.first);
+  });
+  get_objects().erase(get_objects().lower_bound("manifests/"));
+  EXPECT_EQ(run_import(), "file_not_found");
+  EXPECT_EQ(verify_store().problem_count, 1);
+
   ASSERT_EQ(run_export(), "ok");
   const Version version = progress.version;
   EXPECT_EQ(run_import(), "ok");
@@ -260,6 +270,18 @@ TEST_F(FullBackupStore, AShorterRetentionFreesItAndTheBackupResumes) {
   const RestorableWindow window = wait_for_current_window();
   EXPECT_GE(window.latest_time - window.earliest_time, 15s);
   EXPECT_EQ(check_restore(window.latest_version), "ok");
+}
+
+TEST_F(FullBackupStore, AnIsolatedManagerDeletesNothingByItsFormerRetention) {
+  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).start_backup(store, 90s))), "ok");
+  run_for(5s);
+  const Version version = get_status().progress.windows.front().earliest_version;
+  cluster->get_world().get_network().isolate({&cluster->find_role(RoleKind::backup)});
+  run_for(10s);
+  get_store().get_faults() = {};
+  start_backup(1h);
+  run_for(60s);
+  EXPECT_EQ(check_restore(version), "ok");
 }
 
 TEST_F(FullBackupStore, ANewManagerListsNothingThatWasDeletedWithoutAManifest) {

@@ -130,6 +130,19 @@ TEST_F(BackupWithWrongClocks, ATimeAfterTheEndSelectsNoEarlierSetting) {
   }
 }
 
+TEST_F(BackupWithWrongClocks, ATimeBetweenTwoWindowsSelectsNoEarlierSetting) {
+  start_cluster();
+  start_backup();
+  run_for(25s);
+  set_wall_clock_errors(-kAcceptanceDelay - 20s);
+  run_for(kAcceptanceDelay + 5s);
+  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).stop_backup())), "ok");
+  run_for(2s);
+  const Moment moment = record_moment();
+  start_backup();
+  EXPECT_EQ(restore_moment(moment), "not_restorable");
+}
+
 class ImportWithWrongClocks : public BackupWithWrongClocks {
  protected:
   void expect_imported_key_to_stay(bool is_corrected_first) {

@@ -183,8 +183,9 @@ Samples make_samples() {
                RelayConfigurationRequest, BeginRestoreRequest, RenewRestoreRequest,
                PublishRestoreRequest, AbortRestoreRequest, ChangeTenantLockRequest,
                PurgeTenantsRequest, backup::CopyMutationsRequest, backup::CopyPagesRequest,
-               WallClockRequest, MeasureClocksRequest, GetTimeToLiveRequest, EnableExpiryRequest,
-               ResumeExpiryRequest, backup::CopyTenantRequest>(samples);
+               backup::CheckStoreRequest, WallClockRequest, MeasureClocksRequest,
+               GetTimeToLiveRequest, EnableExpiryRequest, ResumeExpiryRequest,
+               backup::CopyTenantRequest>(samples);
   return samples;
 }
 
