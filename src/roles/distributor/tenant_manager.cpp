@@ -8,6 +8,7 @@
 #include "roles/distributor/id_allocation.h"
 #include "roles/distributor/storage_queries.h"
 #include "roles/distributor/tenant_changes.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -128,15 +129,15 @@ Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsReques
   };
   co_await synchronize();
 
-  Mutex::Guard guard;
-  if (!request.deleted_tenants.empty()) guard = co_await deletion_mutex_.lock();
+  DeletionGuard guard(deletions_);
+  co_await guard.acquire_tenants(request.deleted_tenants);
   if (const std::optional<Status> recorded_status = find_recorded_status(request)) {
     co_return make_reply(request.request_id, *recorded_status);
   }
   const Edit edit = [&](const Metadata& metadata) { return plan_changes(metadata, request); };
   Status status = Error{ErrorCode::stale_metadata, {}};
   while (status.has_error(ErrorCode::stale_metadata))
-    status = co_await apply_request(request, edit);
+    status = co_await apply_request(request, edit, guard);
   if (!status.has_error(ErrorCode::commit_expired)) {
     for (const TenantId id : request.deleted_tenants) empty_tenants_.erase(id);
   }
@@ -146,22 +147,24 @@ Task<Result<TenantChangeReply>> TenantManager::handle_change(ChangeTenantsReques
 
 Task<Status> TenantManager::replace_empty_tenant(TenantId tenant, Edit edit) {
   const ChangeTenantsRequest request{.deleted_tenants = {tenant}};
-  const Mutex::Guard guard = co_await deletion_mutex_.lock();
+  DeletionGuard guard(deletions_);
+  co_await guard.acquire_tenants(request.deleted_tenants);
   const absl::Cleanup forget_check = [this, tenant] { empty_tenants_.erase(tenant); };
   Status status = Error{ErrorCode::stale_metadata, {}};
   while (status.has_error(ErrorCode::stale_metadata))
-    status = co_await apply_request(request, edit);
+    status = co_await apply_request(request, edit, guard);
   empty_tenants_.erase(tenant);
   if (!status.is_ok()) co_await unlock_tenants(request.deleted_tenants);
   co_return status;
 }
 
 Task<Result<bool>> TenantManager::lock_tenants(const ChangeTenantsRequest& request,
-                                               const Edit& edit) {
+                                               const Edit& edit, int64_t& foreign_delta_count) {
   const auto plan_locks = [&](const Metadata& metadata) -> Result<Changes> {
     CIRRUS_RETURN_IF_ERROR(edit(metadata));
     const int64_t count = editor_.get_foreign_delta_count();
     if (std::exchange(lock_foreign_delta_count_, count) != count) empty_tenants_.clear();
+    foreign_delta_count = count;
     return plan_tenant_locks(metadata, request.deleted_tenants, true);
   };
   ProposeDeltaRequest proposal{.expiry_version = request.expiry_version,
@@ -180,19 +183,27 @@ Task<Result<bool>> TenantManager::lock_tenants(const ChangeTenantsRequest& reque
 
 // Deltas bypass the resolvers, so a removal must follow a lock, and a check for emptiness at or
 // after the lock's version.
-Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request, const Edit& edit) {
+Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request, const Edit& edit,
+                                          DeletionGuard& guard) {
+  int64_t foreign_delta_count = 0;
   const auto change_tenants = [&](const Metadata& metadata) -> Result<Changes> {
     if (!request.deleted_tenants.empty() &&
-        lock_foreign_delta_count_ != editor_.get_foreign_delta_count()) {
+        foreign_delta_count != editor_.get_foreign_delta_count()) {
       CIRRUS_PROBE("another distributor may have unlocked a tenant during its deletion");
       return Error{ErrorCode::stale_metadata, {}};
     }
     return edit(metadata);
   };
   if (!request.deleted_tenants.empty()) {
-    const Result<bool> were_reads_current = co_await lock_tenants(request, edit);
+    const Result<bool> were_reads_current =
+        co_await lock_tenants(request, edit, foreign_delta_count);
     CIRRUS_CO_RETURN_IF_ERROR(were_reads_current);
-    const Status emptiness = co_await check_tenants_are_empty(request.deleted_tenants);
+    std::optional<Status> check_result;
+    co_await race(
+        store_result(check_tenants_are_empty(request.deleted_tenants, foreign_delta_count),
+                     check_result),
+        guard.release_permit_later());
+    const Status& emptiness = *check_result;
     if (emptiness.has_error(ErrorCode::tenant_not_empty) && request.key_reads.has_value()) {
       // The refusal is serializable if the reads were current at any version since the lock. In a
       // long queue this second check always expires, so the refusal must not depend on it alone.
@@ -206,7 +217,8 @@ Task<Status> TenantManager::apply_request(const ChangeTenantsRequest& request, c
   co_return co_await commit_once(request, change_tenants, request.key_reads);
 }
 
-Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>& tenants) {
+Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>& tenants,
+                                                    int64_t foreign_delta_count) {
   Version version = co_await editor_.synchronize();
   int failure_count = 0;
   for (size_t index = 0; index < tenants.size();) {
@@ -227,7 +239,11 @@ Task<Status> TenantManager::check_tenants_are_empty(const std::vector<TenantId>&
       co_await sleep_for(kEmptinessCheckRetryDelay);
       version = co_await editor_.synchronize();
     } else if (*is_empty) {
-      empty_tenants_.emplace(tenants[index++], Instant::max());
+      // Another deletion may have found the locks outdated meanwhile, and cleared the map.
+      if (foreign_delta_count == lock_foreign_delta_count_) {
+        empty_tenants_.emplace(tenants[index], Instant::max());
+      }
+      ++index;
       failure_count = 0;
     } else {
       co_return make_error(ErrorCode::tenant_not_empty,
@@ -313,14 +329,16 @@ Task<> TenantManager::remove_stale_locks(Duration interval) {
   const Metadata& metadata = context_.metadata.get_metadata();
   for (MetadataVersion scanned_version = -1;; co_await sleep_for(interval)) {
     if (scanned_version == metadata.get_version()) continue;
-    // With the mutex held, every lock is left over from an interrupted deletion.
-    const Mutex::Guard guard = co_await deletion_mutex_.lock();
     scanned_version = metadata.get_version();
+    // The lock of a tenant without a running deletion is left over from an interrupted one.
     std::vector<TenantId> locked_tenants;
     for (const auto& [name, id] : metadata.get_restricted_tenants()) {
-      if (metadata.find_tenant(id)->is_locked) locked_tenants.push_back(id);
+      if (!metadata.find_tenant(id)->is_locked) continue;
+      scanned_version = -1;
+      if (!deletions_.tenants.contains(id)) locked_tenants.push_back(id);
     }
-    if (!locked_tenants.empty()) scanned_version = -1;
+    DeletionGuard guard(deletions_);
+    co_await guard.acquire_tenants(locked_tenants);
     co_await unlock_tenants(std::move(locked_tenants));
   }
 }

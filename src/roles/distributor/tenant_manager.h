@@ -2,6 +2,7 @@
 
 #include "cluster/audit/audit_log.h"
 #include "protocol/feed_messages.h"
+#include "roles/distributor/deletion_guard.h"
 #include "roles/distributor/metadata_editor.h"
 #include "rpc/service.h"
 
@@ -36,10 +37,14 @@ class TenantManager {
   Task<Status> commit_once(const Request& request, Edit edit, std::optional<KeyReads> key_reads,
                            bool is_applied = true);
   Result<Changes> plan_quota_change(const Metadata& metadata, const SetTenantQuotaRequest& request);
-  Task<Status> apply_request(const ChangeTenantsRequest& request, const Edit& edit);
-  // Returns whether the key reads of `request` were current at the version of the lock.
-  Task<Result<bool>> lock_tenants(const ChangeTenantsRequest& request, const Edit& edit);
-  Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants);
+  Task<Status> apply_request(const ChangeTenantsRequest& request, const Edit& edit,
+                             DeletionGuard& guard);
+  // Returns whether the key reads of `request` were current at the version of the lock. The locks
+  // hold for as long as the count of foreign deltas equals `foreign_delta_count`, which it sets.
+  Task<Result<bool>> lock_tenants(const ChangeTenantsRequest& request, const Edit& edit,
+                                  int64_t& foreign_delta_count);
+  Task<Status> check_tenants_are_empty(const std::vector<TenantId>& tenants,
+                                       int64_t foreign_delta_count);
   // Ignores the tenants that are not in `empty_tenants_`.
   void set_unlock_deadline(const std::vector<TenantId>& tenants, Instant deadline);
   // Leaves out the tenants that stay locked for the next transmission of an expired deletion.
@@ -49,13 +54,13 @@ class TenantManager {
 
   RoleContext context_;
   MetadataEditor& editor_;
-  Mutex deletion_mutex_;  // Held while this manager locks, checks, removes or unlocks tenants.
+  RunningDeletions deletions_;
   // Tenants that were found empty and have been locked since, unless the count of foreign deltas
   // has changed. The check of many tenants can outlast every expiry, so each stays locked until its
   // deadline here, and the next transmission does not check it again. The deadline is
   // Instant::max() while a request to delete the tenant is queued or running.
   HashMap<TenantId, Instant> empty_tenants_;
-  int64_t lock_foreign_delta_count_ = 0;
+  int64_t lock_foreign_delta_count_ = 0;  // Of `empty_tenants_`.
   size_t pending_change_count_ = 0;
   // No quota has changed after this version, unless the count of foreign deltas has.
   MetadataVersion last_quota_version_ = 0;

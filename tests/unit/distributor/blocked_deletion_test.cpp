@@ -1,14 +1,12 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/distributor/forced_recovery_fixture.h"
 
 namespace cirrus::simulator {
 namespace {
 
-using DeletionKnownIssue = ForcedRecovery;
+using BlockedDeletion = ForcedRecovery;
 
-// Deletions run one at a time, and each check of an unreachable tenant takes 15 s.
-TEST_F(DeletionKnownIssue, DeletionOnAnUnavailableTeamDelaysThoseOnOtherTeams) {
+// Each check of an unreachable tenant takes 15 s.
+TEST_F(BlockedDeletion, DelaysNoDeletionOnAnotherTeam) {
   start_cluster(6);
   std::map<bool, Bytes> names_by_blocking;
   for (int index = 0; index < 16; ++index) {
@@ -25,8 +23,36 @@ TEST_F(DeletionKnownIssue, DeletionOnAnUnavailableTeamDelaysThoseOnOtherTeams) {
       cluster->get_client(), get_database().delete_tenant(names_by_blocking[false]));
   run_for(5s);
   ASSERT_FALSE(blocked_deletion.is_ready());
-  const bool is_deleted = deletion.is_ready();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
+  ASSERT_TRUE(deletion.is_ready());
+  EXPECT_EQ(describe(deletion.get_value()), "ok");
+}
+
+TEST_F(BlockedDeletion, BurstWithSlowCommitsFinishesAndDelaysNoCreation) {
+  start_cluster(6);
+  std::vector<Bytes> names(300);
+  for (size_t index = 0; index < names.size(); ++index)
+    names[index] = fmt::format("empty{}", index);
+  ASSERT_TRUE(cluster->run(get_database().change_tenants({.created_names = names})).is_ok());
+  World& world = cluster->get_world();
+  for (Process* sender : cluster->get_nodes()) {
+    for (Process* receiver : cluster->get_nodes()) {
+      if (sender != receiver) world.get_network().delay_traffic(*sender, *receiver, 2ms);
+    }
+  }
+  std::vector<Future<Status>> deletions;
+  deletions.reserve(names.size());
+  for (const Bytes& name : names) {
+    deletions.push_back(world.start(cluster->get_client(), get_database().delete_tenant(name)));
+  }
+  run_for(2s);
+  const Duration start_time = world.get_time();
+  ASSERT_EQ(describe(cluster->run(get_database().create_tenant("new"))), "ok");
+  EXPECT_LT(world.get_time() - start_time, 500ms);
+  run_for(45s);
+  for (const Future<Status>& deletion : deletions) {
+    ASSERT_TRUE(deletion.is_ready());
+    EXPECT_EQ(describe(deletion.get_value()), "ok");
+  }
 }
 
 }  // namespace
