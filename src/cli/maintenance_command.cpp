@@ -15,26 +15,31 @@ struct MaintenanceOptions {
   bool should_end = false;
 };
 
-// The controller decides, but only an outside observer can tell that clients get read versions.
-Task<Result<Maintenance>> propose_maintenance(ClusterSession& session, Maintenance maintenance,
-                                              Version span) {
-  const ClusterStatus status = co_await fetch_status(session);
-  if (status.refusal.has_value()) co_return *status.refusal;
+// The controller decides, but only an outside observer can tell that clients get read versions. An
+// extension may meet the recovery from the zone's stop, which the controller awaits.
+Result<Maintenance> propose_maintenance(const ClusterStatus& status, Maintenance maintenance,
+                                        Version span) {
+  if (status.refusal.has_value()) return *status.refusal;
   const Maintenance current =
       status.view ? status.view->state.configuration.maintenance : Maintenance();
-  CIRRUS_CO_RETURN_IF_ERROR(check_zone_may_stop(status, current, maintenance));
+  if (!is_maintenance_extended(status, current, maintenance))
+    CIRRUS_RETURN_IF_ERROR(check_zone_may_stop(status, current, maintenance));
   maintenance.end_version = status.get_committed_version() + span;
-  co_return maintenance;
+  return maintenance;
 }
 
 Task<Status> change_maintenance(ClusterSession& session, const MaintenanceOptions& options) {
   ConfigureRequest request{.maintenance = Maintenance()};
+  bool pauses_transactions = false;
   if (!options.should_end) {
     request.maintenance_span = options.duration_seconds * kVersionsPerSecond;
+    const ClusterStatus status = co_await fetch_status(session);
     const Result<Maintenance> maintenance =
-        co_await propose_maintenance(session, options.target, request.maintenance_span);
+        propose_maintenance(status, options.target, request.maintenance_span);
     CIRRUS_CO_RETURN_IF_ERROR(maintenance);
     request.maintenance = *maintenance;
+    const Result<StopApproval> approval = check_service_without(status, get_target(*maintenance));
+    pauses_transactions = approval.is_ok() && approval->pauses_transactions;
   }
   const Result<ClusterConfiguration> configuration =
       co_await change_configuration(session, request);
@@ -46,6 +51,7 @@ Task<Status> change_maintenance(ClusterSession& session, const MaintenanceOption
     fmt::print("{} {} may be down for the next {} s.\n",
                target.zone.empty() ? "Availability zone" : "Zone",
                target.zone + target.availability_zone, options.duration_seconds);
+    if (pauses_transactions) fmt::print("{}\n", kPauseWarning);
   }
   co_return Status();
 }

@@ -55,6 +55,18 @@ std::string format_tolerance(const ClusterStatus& status, const FaultTolerance& 
          format_quantity(tolerance.further_zone_count, "further zone");
 }
 
+std::string format_quorum(const ClusterStatus& status) {
+  const auto votes = std::ranges::find(status.requirements, ServiceRequirement::Kind::votes,
+                                       &ServiceRequirement::kind);
+  if (votes == status.requirements.end()) return "";
+  const size_t voter_count = votes->usable_nodes.size();
+  const size_t spare_count = voter_count - std::min(voter_count, votes->required_zone_count);
+  const std::string voters =
+      votes->unusable_members.empty() ? "" : fmt::format("{} can vote and ", voter_count);
+  return fmt::format("Quorum      coordinators {}, of which {}{} may fail\n",
+                     votes->full_zone_count, voters, spare_count);
+}
+
 std::string format_shortage(const TeamShortage& shortage) {
   std::string text = format_quantity(shortage.machine_count, "more storage machine");
   if (shortage.availability_zones.empty()) return text;
@@ -93,9 +105,7 @@ std::string format_summary(const ClusterStatus& status) {
         view.get_generation().id, view.state.generations.size() - 1,
         view.get_generation().log_groups.size(), view.transaction_roles.commit_proxies.size(),
         view.transaction_roles.resolvers.size(), view.read_version_proxies.size());
-    const size_t coordinator_count = view.state.coordinators.size();
-    text += fmt::format("Quorum      coordinators {}, of which {} may fail\n", coordinator_count,
-                        (coordinator_count - 1) / 2);
+    text += format_quorum(status);
     const std::vector<Incarnation>& incarnations = view.state.history.lineage.incarnations;
     if (!incarnations.empty() && incarnations.back().cause != IncarnationCause::creation) {
       const Incarnation& last = incarnations.back();

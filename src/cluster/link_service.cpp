@@ -30,11 +30,17 @@ Task<PingPeersReply> ping_peers(rpc::Transport& transport, std::span<const NodeI
   PingPeersReply reply;
   int step_count = 0;
   for (auto& [peer, call, start_byte_count] : pings) {
-    while (step_count < kTimeoutStepCount && !co_await call.wait(timeout / kTimeoutStepCount)) {
-      ++step_count;
+    Result<rpc::Empty> answer = Error{ErrorCode::timed_out, {}};
+    for (bool is_retry = false;; is_retry = true) {
+      while (step_count < kTimeoutStepCount && !co_await call.wait(timeout / kTimeoutStepCount)) {
+        ++step_count;
+      }
+      if (!call.is_ready()) break;
+      answer = call.take_result();
+      // A connection that the peer has closed during an earlier fault fails on its first use.
+      if (is_retry || !answer.has_error(ErrorCode::connection_failed)) break;
+      call = transport.call({peer.address, kLinkService}, PingRequest{});
     }
-    const Result<rpc::Empty> answer =
-        call.is_ready() ? call.take_result() : Error{ErrorCode::timed_out, {}};
     if (answer.is_ok() || !is_connection_error(answer.get_error())) continue;
     reply.unreachable_peers.push_back(peer.id);
     reply.is_link_busy |=

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/status/stop_conditions.h"
 #include "node/prometheus_text.h"
 #include "protocol/coordinator_messages.h"
 #include "protocol/proxy_messages.h"
@@ -26,6 +27,10 @@ std::optional<std::string> find_local_problem(const NodeObservation& observation
   return std::nullopt;
 }
 
+HttpResponse make_refusal(const std::string& problem) {
+  return {"503 Service Unavailable", problem + "\n"};
+}
+
 }  // namespace
 
 Monitoring::Monitoring(rpc::Transport& transport, const NodeOptions& options,
@@ -42,11 +47,10 @@ Task<HttpResponse> Monitoring::handle_request(std::string path) {
   if (path != "/health" && path != "/safe-to-stop") {
     co_return HttpResponse{"404 Not Found", "use /metrics, /health or /safe-to-stop\n"};
   }
-  Task<std::optional<std::string>> check =
-      path == "/health" ? find_health_problem() : find_stop_problem();
-  const std::optional<std::string> problem = co_await std::move(check);
-  if (problem.has_value()) co_return HttpResponse{"503 Service Unavailable", *problem + "\n"};
-  co_return HttpResponse{.body = "ok\n"};
+  const std::optional<std::string> problem = co_await find_health_problem();
+  if (problem.has_value()) co_return make_refusal(*problem);
+  if (path == "/health") co_return HttpResponse{.body = "ok\n"};
+  co_return co_await fetch_stop_advice();
 }
 
 Task<std::optional<std::string>> Monitoring::find_health_problem() {
@@ -58,16 +62,15 @@ Task<std::optional<std::string>> Monitoring::find_health_problem() {
   co_return "the cluster issues no read version";
 }
 
-// The controller decides, and the read version shows that it is the current one.
-Task<std::optional<std::string>> Monitoring::find_stop_problem() {
-  std::optional<std::string> problem = co_await find_health_problem();
-  if (problem.has_value()) co_return problem;
+// The controller decides. The preceding health check shows that it is the current one.
+Task<HttpResponse> Monitoring::fetch_stop_advice() {
   const DescribeNodeReply node = observe_node_().description;
   auto call = transport_.call({node.view->controller, kControllerService},
                               CheckStopRequest{node.report.node});
-  const Result<rpc::Empty> reply = co_await call.get_result(kStopCheckTimeout);
-  if (reply.is_ok()) co_return std::nullopt;
-  co_return reply.get_error().message;
+  const Result<StopApproval> reply = co_await call.get_result(kStopCheckTimeout);
+  if (!reply.is_ok()) co_return make_refusal(reply.get_error().message);
+  if (!reply->pauses_transactions) co_return HttpResponse{.body = "ok\n"};
+  co_return HttpResponse{.body = fmt::format("ok\n{}\n", kPauseWarning)};
 }
 
 // Follows the view through a recovery.

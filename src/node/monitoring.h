@@ -23,7 +23,7 @@ class Monitoring {
  private:
   Task<HttpResponse> handle_request(std::string path);
   Task<std::optional<std::string>> find_health_problem();
-  Task<std::optional<std::string>> find_stop_problem();
+  Task<HttpResponse> fetch_stop_advice();
   Task<Version> fetch_read_version();
   Task<std::string> collect_metrics(NodeObservation observation);
 

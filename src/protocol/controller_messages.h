@@ -40,8 +40,10 @@ struct NodeStatus {
   Duration silence{};
   Duration unhealthy_duration{};  // For how long it has been dead or suspect.
   StorageStall storage_stall = StorageStall::none;
+  bool is_cut_off = false;       // It lacks a link to or from the controller, so it gets no role.
+  bool lacks_log_space = false;  // A log on its disk would refuse growth, or not start.
   CIRRUS_FIELDS((1, report), (2, is_alive), (3, is_suspect), (4, silence), (5, unhealthy_duration),
-                (6, storage_stall));
+                (6, storage_stall), (10, is_cut_off), (11, lacks_log_space));
 };
 
 inline bool has_complete_copy(TeamId team, const NodeReport& report) {
@@ -155,11 +157,16 @@ struct ControllerStatusRequest {
   using Reply = ControllerStatus;
 };
 
+struct StopApproval {
+  bool pauses_transactions = false;  // The cluster has no more zones than replicas.
+  CIRRUS_FIELDS((1, pauses_transactions));
+};
+
 // Succeeds if, at some time after the arrival of the request, the zone of `node` could stop. Fails
 // with operation_failed otherwise.
 struct CheckStopRequest {
   static constexpr rpc::MessageSpec kSpec{"controller.check_stop"};
-  using Reply = rpc::Empty;
+  using Reply = StopApproval;
 
   NodeInfo node;
   CIRRUS_FIELDS((1, node));

@@ -62,8 +62,8 @@ struct TransportOptions {
   // Whether a client refuses servers below kOldestNodeWireVersion, as a node always does.
   bool requires_current_servers = false;
 
-  // A connection with a monitored call is pinged after a fifth of this silence, and closed
-  // after all of it. It also bounds connection set-up.
+  // A connection with a monitored call or an unanswered frame is pinged after a fifth of this
+  // silence, and closed after all of it. It also bounds connection set-up.
   Duration silence_timeout = 1500ms;
 
   // A client closes a connection that has had no call for between one and two times this duration.

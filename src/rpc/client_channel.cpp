@@ -37,7 +37,9 @@ PendingCall::~PendingCall() {
 }
 
 void PendingCall::send_control_frame(FrameKind kind, uint32_t value) {
-  if (channel_ != nullptr) channel_->send_frame(kind, call_id_, value);
+  if (channel_ == nullptr) return;
+  channel_->send_frame(kind, call_id_, value);
+  channel_->expect_frame();
 }
 
 uint32_t ClientChannel::register_call(PendingCall& call, bool is_monitored,
@@ -49,11 +51,7 @@ uint32_t ClientChannel::register_call(PendingCall& call, bool is_monitored,
   call.call_id_ = last_call_id_;
   call.is_monitored_ = is_monitored;
   call.is_refusal_masked_ = is_refusal_masked;
-  if (is_monitored && ++monitored_call_count_ == 1) monitoring_needed_.notify_all();
-  if (!is_monitored && !is_node_) {
-    is_frame_due_ = true;
-    monitoring_needed_.notify_all();
-  }
+  if (is_monitored) ++monitored_call_count_;
   return last_call_id_;
 }
 
@@ -143,7 +141,8 @@ Task<> ClientChannel::close_on_address_change(Address address, Address resolved_
 }
 
 // Counts silent checks rather than elapsed time, so that a pause of this process does not look
-// like the silence of every peer.
+// like the silence of every peer. A cancelled call does not end the count: TCP would retransmit its
+// frame after ever longer delays, and hold back all later frames after the link has recovered.
 Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
   const auto is_idle = [this] {
     return state_ == ConnectionState::established && monitored_call_count_ == 0 && !is_frame_due_;
@@ -162,6 +161,7 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
           is_queued ? (1 - kSilenceTimeoutsPerKeepalive) * kChecksPerSilenceTimeout : 0;
     } else if (++silent_check_count == 1) {
       send_frame(FrameKind::ping, 0);
+      expect_frame();
     }
   }
   const Error error = make_error(ErrorCode::connection_failed, "{} was silent for {} s",

@@ -57,6 +57,11 @@ class ClientChannel final : public Channel {
   uint32_t register_call(PendingCall& call, bool is_monitored, bool is_refusal_masked);
   void unregister_call(PendingCall& call);
 
+  // Call it for each frame sent. The channel closes unless some frame arrives in time.
+  void expect_frame() {
+    if (!std::exchange(is_frame_due_, true)) monitoring_needed_.notify_all();
+  }
+
   ConnectionState get_state() const { return is_closed() ? ConnectionState::disconnected : state_; }
 
   // Empty before the handshake, without TLS, and within one process.
@@ -97,8 +102,7 @@ class ClientChannel final : public Channel {
   HashMap<uint32_t, PendingCall*> calls_;
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;
-  // Whether a client has received no frame since its latest unmonitored request.
-  bool is_frame_due_ = false;
+  bool is_frame_due_ = false;  // No frame has arrived since the latest expect_frame().
   ConnectionState state_ = ConnectionState::disconnected;  // close() does not change it.
   std::optional<Credential> server_credential_;
   bool was_handshake_aborted_ = false;

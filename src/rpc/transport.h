@@ -130,6 +130,7 @@ class Transport {
         call == nullptr ? 0 : channel.register_call(*call, Request::kSpec.is_monitored, is_masked);
     channel.send_frame(FrameKind::request, call_id,
                        RequestHeader{endpoint.service, kMessageType<Request>}, request);
+    channel.expect_frame();
   }
 
   ClientChannel& get_channel(const Address& address);

@@ -23,6 +23,13 @@ bool is_newer_view(const ClientView& view, const std::optional<ClientView>& curr
          view.lineage.get_id() != current->lineage.get_id();
 }
 
+// Nodes that have seen the same content first in different views give it different ids.
+bool is_older_view(ClientView view, const std::optional<ClientView>& current) {
+  if (is_newer_view(view, current) || view.id == current->id) return false;
+  view.id = current->id;
+  return serialize(view) != serialize(*current);
+}
+
 }  // namespace
 
 ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
@@ -256,6 +263,12 @@ Task<> ViewFollower::read_views(Address node) {
       view_changed_.notify_all();
       break;
     }
+    // A node in a minority confirms its view until it has noticed the partition.
+    if (!has_check_failed_ && is_older_view(*view, view_)) {
+      CIRRUS_PROBE("client ignores an older view");
+      if (!is_confirmed_) stream_changed_.notify_all();
+      continue;
+    }
     if (should_adopt(*view)) adopt_view(*std::move(view));
     if (is_confirmed_) continue;
     is_confirmed_ = true;
@@ -295,11 +308,12 @@ Task<Status> ViewFollower::check_history(ClientView view, bool is_first_view) {
       is_contradicted ? "differs from that of" : "never had", cluster_file.to_string());
 }
 
-// View ids repeat after an unannounced restore from snapshots, so a suspected view
-// yields to the one that its check finds. An outdated view is safe: its roles refuse every request.
+// View ids repeat after an unannounced restore from snapshots, so a view that no node has confirmed
+// yields to the next one found. An outdated view is safe: its roles refuse every request.
 bool ViewFollower::should_adopt(const ClientView& view) const {
   if (is_newer_view(view, view_)) return true;
-  return is_checking_suspicion_ && !is_confirmed_ && serialize(view) != serialize(*view_);
+  return (is_checking_suspicion_ || has_check_failed_) && !is_confirmed_ &&
+         serialize(view) != serialize(*view_);
 }
 
 void ViewFollower::adopt_view(ClientView view) {

@@ -15,6 +15,10 @@ namespace {
 constexpr Version kMaxReplicaLag = 4 * kVersionsPerSecond;
 // No load explains such a long write of the register.
 constexpr Duration kMaxCoordinatorDiskStall = 5s;
+// No recovery that needs such a disk ends in time.
+constexpr Duration kMaxUsableDiskStall = 2s;
+
+using RequirementKind = ServiceRequirement::Kind;
 
 void append_address(std::string& list, const NodeInfo& node, std::string_view state) {
   list += fmt::format("{}{} {}", list.empty() ? "" : ", ", node.address.to_string(), state);
@@ -70,8 +74,12 @@ class HealthAssessment {
     if (status_.controller) check_expiry(*status_.controller);
     check_maintenance();
     check_orphaned_data();
-    count_recruits();
-    if (status_.controller && status_.is_available) status_.fault_tolerance = tolerance_;
+    require_recruits();
+    if (!status_.controller || !status_.is_available) return;
+    for (const ServiceRequirement& requirement : status_.requirements) {
+      limit_tolerance(requirement.usable_nodes, requirement.required_zone_count,
+                      status_.fault_tolerance);
+    }
   }
 
  private:
@@ -85,6 +93,20 @@ class HealthAssessment {
   const NodeReport* find_live_report(NodeId node) const {
     const auto entry = live_nodes_.find(node);
     return entry == live_nodes_.end() ? nullptr : &entry->second->report;
+  }
+
+  // `sound_members` are those of `members` without a defect.
+  void require_members(ServiceRequirement requirement, NodeSpan members, NodeSpan sound_members) {
+    for (const NodeInfo& member : members) {
+      const NodeReport* report = find_live_report(member.id);
+      const bool is_usable = std::ranges::count(sound_members, member.id, &NodeInfo::id) > 0 &&
+                             report->disk_stall < kMaxUsableDiskStall &&
+                             (requirement.kind != RequirementKind::team ||
+                              report->engine_call_stall < kMaxUsableDiskStall);
+      (is_usable ? requirement.usable_nodes : requirement.unusable_members)
+          .push_back(report == nullptr ? member : report->node);
+    }
+    status_.requirements.push_back(std::move(requirement));
   }
 
   // A read version shows only that the sequencer and one log group run.
@@ -141,10 +163,12 @@ class HealthAssessment {
       if (defect.empty() && must_survive_zone_loss) defect = claim_zone(node.id, voters);
       if (!defect.empty()) append_address(missing, node, defect);
     }
-    limit_tolerance(voters, status_.view->state.coordinators.size() / 2 + 1, tolerance_);
+    const size_t count = status_.view->state.coordinators.size();
+    require_members({RequirementKind::votes, "a coordinator's vote", count / 2 + 1, count},
+                    status_.view->state.coordinators, voters);
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
-    add_problem("Of {} coordinators, {}", status_.view->state.coordinators.size(), missing);
+    add_problem("Of {} coordinators, {}", count, missing);
     // A claim proves that a majority votes, and the view may predate a forced change.
     const RecoveryPhase phase =
         status_.controller ? status_.controller->recovery.phase : RecoveryPhase::claim;
@@ -193,19 +217,24 @@ class HealthAssessment {
   }
 
   // The recovery from a failure needs nodes for the next generation.
-  void count_recruits() {
+  void require_recruits() {
     const ClusterConfiguration& configuration = status_.view->state.configuration;
-    std::vector<NodeInfo> log_nodes;
-    std::vector<NodeInfo> stateless_nodes;
+    ServiceRequirement logs{.subject = "a node that can take a log",
+                            .required_zone_count = configuration.replica_count,
+                            .full_zone_count = configuration.replica_count};
+    ServiceRequirement stateless_roles{.subject = "a node that can take stateless roles"};
     for (const ObservedNode& node : status_.nodes) {
       const NodeReport& report = node.report;
-      if (!node.is_alive || report.is_stopping || configuration.is_retired(report.node.id))
+      if (!node.is_alive || node.is_cut_off || report.is_stopping ||
+          report.disk_stall >= kMaxUsableDiskStall || configuration.is_retired(report.node.id)) {
         continue;
-      if (report.capabilities.log) log_nodes.push_back(report.node);
-      if (report.capabilities.stateless) stateless_nodes.push_back(report.node);
+      }
+      if (report.capabilities.log && !node.is_suspect && !node.lacks_log_space)
+        logs.usable_nodes.push_back(report.node);
+      if (report.capabilities.stateless) stateless_roles.usable_nodes.push_back(report.node);
     }
-    limit_tolerance(log_nodes, configuration.replica_count, tolerance_);
-    limit_tolerance(stateless_nodes, 1, tolerance_);
+    status_.requirements.push_back(std::move(logs));
+    status_.requirements.push_back(std::move(stateless_roles));
   }
 
   std::string_view find_log_defect(const RoleInstance& log) const {
@@ -227,7 +256,10 @@ class HealthAssessment {
         if (defect.empty()) defect = claim_zone(log.node.id, replicas);
         if (!defect.empty()) append_address(missing, log.node, defect);
       }
-      limit_tolerance(replicas, 1, tolerance_);
+      require_members(
+          {RequirementKind::log_group, fmt::format("a log of generation {}", generation.id), 1,
+           group.replicas.size()},
+          list_nodes(group.replicas), replicas);
     }
     if (missing.empty()) return;
     status_.is_fully_replicated = false;
@@ -371,9 +403,11 @@ class HealthAssessment {
       if (defect.empty()) defect = claim_zone(member.node.id, copies);
       if (!defect.empty()) append_address(missing, member.node, defect);
     }
-    limit_tolerance(copies, 1, tolerance_);
     const size_t copy_count = copies.size();
     const uint32_t replica_count = status_.view->state.configuration.replica_count;
+    require_members(
+        {RequirementKind::team, fmt::format("a copy of team {}", team.team.id), 1, replica_count},
+        list_nodes(team.team.members), copies);
     if (copy_count >= replica_count) return;
     status_.is_fully_replicated = false;
     status_.is_available &= is_readable;
@@ -489,7 +523,6 @@ class HealthAssessment {
 
   ClusterStatus& status_;
   HashMap<NodeId, const ObservedNode*> live_nodes_;
-  std::optional<FaultTolerance> tolerance_;
 };
 
 }  // namespace

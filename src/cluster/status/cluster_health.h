@@ -15,8 +15,8 @@ struct RoleAssignment {
 
 std::vector<RoleAssignment> list_role_assignments(const ClusterView& view);
 
-// Sets `is_available` and `is_fully_replicated`, and appends to `problems`. `probe_status` is the
-// outcome of a request for a read version.
+// Sets `is_available`, `is_fully_replicated`, `requirements` and `fault_tolerance`, and appends to
+// `problems`. `probe_status` is the outcome of a request for a read version.
 void assess_health(ClusterStatus& status, const Status& probe_status);
 
 }  // namespace cirrus

@@ -41,6 +41,7 @@ struct ClusterStatus {
   // `replica_count` zones, spread over the availability zones as well as the nodes permit, and
   // every coordinator can vote.
   bool is_fully_replicated = false;
+  std::vector<ServiceRequirement> requirements;   // Complete if the cluster is available.
   std::optional<FaultTolerance> fault_tolerance;  // Absent unless the cluster is available.
   // One sentence for each cause of unavailability, missing redundancy or other degradation.
   std::vector<std::string> problems;

@@ -8,6 +8,18 @@
 
 namespace cirrus {
 
+size_t count_remaining_zones(const ServiceRequirement& requirement, NodePredicate is_stopped) {
+  ZoneViewSet zones;
+  for (const NodeInfo& node : requirement.usable_nodes) {
+    if (!is_stopped(node)) zones.insert(node.zone);
+  }
+  return zones.size();
+}
+
+bool is_requirement_met(const ServiceRequirement& requirement, NodePredicate is_stopped) {
+  return count_remaining_zones(requirement, is_stopped) >= requirement.required_zone_count;
+}
+
 void limit_tolerance(NodeSpan nodes, size_t required_zone_count,
                      std::optional<FaultTolerance>& tolerance) {
   ZoneMap<std::string_view> labels;  // By zone.

@@ -1,11 +1,36 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "cluster/placement_policy.h"
 
 namespace cirrus {
+
+// Reads and commits resume after a failure if each requirement keeps usable nodes in
+// `required_zone_count` zones. Every statement about what may fail or stop derives from these.
+struct ServiceRequirement {
+  enum class Kind : uint8_t { votes, log_group, team, recruits };
+
+  Kind kind = Kind::recruits;
+  std::string subject;  // What `usable_nodes` provide, such as "a copy of team 7".
+  size_t required_zone_count = 1;
+  size_t full_zone_count = 1;  // With full replication.
+  std::vector<NodeInfo> usable_nodes;
+  std::vector<NodeInfo> unusable_members;  // Empty for recruits.
+};
+
+using NodePredicate = absl::FunctionRef<bool(const NodeInfo&)>;
+
+// Returns the number of zones with a usable node that is not stopped.
+size_t count_remaining_zones(const ServiceRequirement& requirement, NodePredicate is_stopped);
+
+// Whether the requirement holds without the stopped nodes.
+bool is_requirement_met(const ServiceRequirement& requirement, NodePredicate is_stopped);
 
 // What may fail at once, so that reads and commits resume without an operator.
 struct FaultTolerance {

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "cluster/status/cluster_health.h"
-#include "cluster/storage_opening.h"
 #include "protocol/zone_label.h"
 
 namespace cirrus {
@@ -70,23 +69,60 @@ Status check_full_replication(const ClusterStatus& status) {
                     fmt::join(status.problems, "; "));
 }
 
-// Whether each team with a member in `target` has all its other copies.
-bool lacks_only_copies_in(const ClusterStatus& status, const DrainTarget& target) {
-  return std::ranges::all_of(status.controller->teams, [&](const TeamStatus& team) {
-    size_t inside_count = 0;
-    size_t outside_count = 0;
-    for (const TeamMember& member : team.team.members) {
-      const ObservedNode* node = status.find_node(member.node.id);
-      if (target.contains(node == nullptr ? member.node : node->report.node)) {
-        ++inside_count;
-      } else if (node != nullptr && node->is_alive && !node->is_suspect && member.is_ready &&
-                 has_recoverable_copy(team.team.id, member, node->report)) {
-        ++outside_count;
-      }
+bool is_maintenance_active(const ClusterStatus& status, const Maintenance& maintenance) {
+  return status.controller && status.view &&
+         maintenance.end_version > status.get_committed_version();
+}
+
+// A node without an availability zone may be in any.
+bool may_stop_with(const DrainTarget& target, const NodeInfo& node) {
+  return target.contains(node) ||
+         (!target.availability_zone.empty() && node.availability_zone.empty());
+}
+
+// Whether all missing votes, logs and copies are those of nodes in `target`.
+bool lacks_only_members_in(const ClusterStatus& status, const DrainTarget& target) {
+  return std::ranges::all_of(status.requirements, [&](const ServiceRequirement& requirement) {
+    ZoneSet zones = list_zones(requirement.usable_nodes);
+    for (const NodeInfo& member : requirement.unusable_members) {
+      if (target.contains(member)) zones.insert(member.zone);
     }
-    const size_t replica_count = status.view->state.configuration.replica_count;
-    return inside_count == 0 || inside_count + outside_count >= replica_count;
+    return zones.size() >= requirement.full_zone_count;
   });
+}
+
+// A zone that is down counts unless it is drained, because its return would prevent the pause.
+bool has_spare_zone(const ClusterStatus& status) {
+  const ClusterConfiguration& configuration = status.view->state.configuration;
+  ZoneViewSet zones;
+  for (const ObservedNode& node : status.nodes) {
+    const NodeId id = node.report.node.id;
+    if (node.is_alive ? !configuration.is_retired(id) : !configuration.is_drained(id))
+      zones.insert(node.report.node.zone);
+  }
+  return zones.size() > configuration.replica_count;
+}
+
+// Returns a requirement that fails without the drained nodes, and that `node` helps to meet. The
+// zone of a maintenance may stop at any time.
+const ServiceRequirement* find_dependent_requirement(const ClusterStatus& status, NodeId node) {
+  const ClusterConfiguration& configuration = status.view->state.configuration;
+  const bool has_maintenance = status.get_maintenance_seconds() > 0;
+  const auto is_in_maintenance = [&](const NodeInfo& other) {
+    return has_maintenance && may_stop_with(get_target(configuration.maintenance), other);
+  };
+  const auto is_stopped = [&](const NodeInfo& other) {
+    return is_in_maintenance(other) || configuration.is_drained(other.id);
+  };
+  for (const ServiceRequirement& requirement : status.requirements) {
+    const auto usable_node = std::ranges::find(requirement.usable_nodes, node, &NodeInfo::id);
+    if (usable_node == requirement.usable_nodes.end() || is_in_maintenance(*usable_node)) continue;
+    if (is_requirement_met(requirement, is_in_maintenance) &&
+        !is_requirement_met(requirement, is_stopped)) {
+      return &requirement;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -170,6 +206,9 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
     blockers.insert(fmt::format("member of team {} ({} shards)", team.team.id, team.shard_count));
   }
   if (!blockers.empty()) return {blockers.begin(), blockers.end()};
+  if (const ServiceRequirement* requirement = find_dependent_requirement(status, node)) {
+    return {"needed as " + requirement->subject};
+  }
   std::string remaining_data = describe_remaining_data(status, node);
   if (remaining_data.empty()) return {};
   return {std::move(remaining_data)};
@@ -196,64 +235,68 @@ Status check_targets_are_known(const History& history, const std::vector<DrainTa
   return {};
 }
 
+Result<StopApproval> check_service_without(const ClusterStatus& status, const DrainTarget& target) {
+  if (!status.controller || !status.view || !status.is_available) {
+    return make_error(ErrorCode::operation_failed, "the cluster is unavailable: {}",
+                      fmt::join(status.problems, "; "));
+  }
+  const auto is_stopped = [&](const NodeInfo& node) { return may_stop_with(target, node); };
+  for (const ServiceRequirement& requirement : status.requirements) {
+    if (is_requirement_met(requirement, is_stopped)) continue;
+    if (!target.zone.empty() && !has_spare_zone(status) && lacks_only_members_in(status, target)) {
+      return StopApproval{.pauses_transactions = true};
+    }
+    return make_error(ErrorCode::operation_failed,
+                      "the cluster does not tolerate the loss of {}: {} other zones have {}, and "
+                      "transactions need {}; repair or add machines{}",
+                      describe_target(target), count_remaining_zones(requirement, is_stopped),
+                      requirement.subject, requirement.required_zone_count,
+                      target.zone.empty() ? ", or maintain one --zone at a time" : "");
+  }
+  return StopApproval();
+}
+
+bool is_maintenance_extended(const ClusterStatus& status, const Maintenance& current,
+                             const Maintenance& requested) {
+  return is_maintenance_active(status, current) &&
+         is_same_zone_label(current.zone, requested.zone) &&
+         is_same_zone_label(current.availability_zone, requested.availability_zone);
+}
+
 Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& current,
                            const Maintenance& requested) {
   const DrainTarget target = get_target(requested);
-  const bool has_version = status.controller && status.view;
-  if (has_version && current.end_version > status.get_committed_version()) {
-    if (is_same_zone_label(current.zone, requested.zone) &&
-        is_same_zone_label(current.availability_zone, requested.availability_zone)) {
-      return {};
+  if (!is_maintenance_extended(status, current, requested)) {
+    if (is_maintenance_active(status, current)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "{} is in maintenance; end that first with --end",
+                        describe_target(get_target(current)));
     }
-    return make_error(ErrorCode::invalid_argument,
-                      "{} is in maintenance; end that first with --end",
-                      describe_target(get_target(current)));
+    CIRRUS_RETURN_IF_ERROR(check_full_replication(status));
+    const auto is_in_target = [&](const ObservedNode& node) {
+      return target.contains(node.report.node);
+    };
+    if (std::ranges::none_of(status.nodes, is_in_target)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "no node has the {}; `cirruskv status` lists the nodes",
+                        describe_target(target));
+    }
   }
-  CIRRUS_RETURN_IF_ERROR(check_full_replication(status));
-  const auto is_in_target = [&](const ObservedNode& node) {
-    return target.contains(node.report.node);
-  };
-  if (std::ranges::none_of(status.nodes, is_in_target)) {
-    return make_error(ErrorCode::invalid_argument,
-                      "no node has the {}; `cirruskv status` lists the nodes",
-                      describe_target(target));
-  }
-  if (target.zone.empty() &&
-      status.fault_tolerance.value_or(FaultTolerance()).availability_zone_count == 0) {
-    return make_error(ErrorCode::operation_failed,
-                      "the cluster does not tolerate the loss of an availability zone; add "
-                      "machines, or maintain {} one --zone at a time",
-                      describe_target(target));
-  }
-  return {};
+  return check_service_without(status, target).to_status();
 }
 
-Status check_node_may_stop(const ClusterStatus& status, const NodeInfo& node) {
+Result<StopApproval> check_node_may_stop(const ClusterStatus& status, const NodeInfo& node) {
   if (status.get_maintenance_seconds() > 0) {
     const DrainTarget target = get_target(status.view->state.configuration.maintenance);
-    // The other nodes of the maintenance may be down already.
-    const bool are_others_up = std::ranges::all_of(status.nodes, [&](const ObservedNode& other) {
-      return (other.is_alive && !is_opening_storage(other.report)) ||
-             target.contains(other.report.node) ||
-             status.view->state.configuration.is_retired(other.report.node.id);
-    });
     if (!target.contains(node)) {
       return make_error(ErrorCode::operation_failed, "{} is in maintenance",
                         describe_target(target));
     }
-    if (are_others_up && status.is_available && lacks_only_copies_in(status, target)) return {};
+    // The other nodes of the maintenance may be down already, or stop next.
+    if (lacks_only_members_in(status, target)) return check_service_without(status, target);
   }
   CIRRUS_RETURN_IF_ERROR(check_full_replication(status));
-  // With too few zones, commits pause for each restart. A node that is down may prevent that.
-  if (status.fault_tolerance.value_or(FaultTolerance()).zone_count > 0) return {};
-  for (const ObservedNode& other : status.nodes) {
-    const NodeInfo& info = other.report.node;
-    if (other.is_alive || status.view->state.configuration.is_drained(info.id)) continue;
-    return make_error(ErrorCode::operation_failed,
-                      "the cluster tolerates the loss of no further zone while node {} is down",
-                      info.address.to_string());
-  }
-  return {};
+  return check_service_without(status, {.zone = node.zone});
 }
 
 }  // namespace cirrus

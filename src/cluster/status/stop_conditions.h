@@ -45,12 +45,25 @@ std::vector<std::string> find_drain_blockers(const ClusterStatus& status, NodeId
 Status check_targets_are_known(const History& history, const std::vector<DrainTarget>& targets,
                                const std::vector<NodeInfo>& nodes);
 
+// Fails with operation_failed unless the cluster serves without the zone or availability zone
+// `target`. A cluster without a spare zone gets one zone approved, if all other replicas are
+// usable.
+Result<StopApproval> check_service_without(const ClusterStatus& status, const DrainTarget& target);
+
+// The sentence for an approval with `pauses_transactions`.
+inline constexpr std::string_view kPauseWarning =
+    "Transactions pause while the zone is down, because the cluster has no spare zone.";
+
+// Whether `current` lasts, and has the target of `requested`.
+bool is_maintenance_extended(const ClusterStatus& status, const Maintenance& current,
+                             const Maintenance& requested);
+
 // Fails with invalid_argument or operation_failed unless `requested` may replace
 // `current`. Success implies that `status` has a view and a controller.
 Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& current,
                            const Maintenance& requested);
 
 // Fails with operation_failed unless the zone of `node` may stop for a restart.
-Status check_node_may_stop(const ClusterStatus& status, const NodeInfo& node);
+Result<StopApproval> check_node_may_stop(const ClusterStatus& status, const NodeInfo& node);
 
 }  // namespace cirrus

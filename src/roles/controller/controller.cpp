@@ -17,6 +17,7 @@
 #include "roles/controller/failure_detection/heartbeat_delays.h"
 #include "roles/controller/failure_detection/log_reachability.h"
 #include "roles/controller/failure_detection/outage_monitor.h"
+#include "roles/controller/failure_detection/recruit_monitor.h"
 #include "roles/controller/generation_supervisor.h"
 #include "roles/controller/node_sessions.h"
 #include "roles/controller/placement/coordinator_plan.h"
@@ -78,6 +79,7 @@ class Controller final : public ControllerRole {
                                   describe_plan_acceptance);
     tasks_.spawn(run_clock());
     tasks_.spawn(monitor_coordinators(context_));
+    tasks_.spawn(monitor_recruits(context_));
     tasks_.spawn(run_generations());
   }
 

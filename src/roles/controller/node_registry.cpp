@@ -481,7 +481,10 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
          .silence = clock_ - record.last_report_time,
          .unhealthy_duration =
              std::max(unhealthy_duration, progress_.get_stall_duration(id, clock_)),
-         .storage_stall = stall});
+         .storage_stall = stall,
+         .is_cut_off =
+             is_running && (!is_alive(record) || std::ranges::count(unanswering_nodes_, id) > 0),
+         .lacks_log_space = record.is_space_low || record.has_lacked_log_space});
   }
   return nodes;
 }

@@ -127,6 +127,9 @@ class NodeRegistry {
   void record_unreachable_node(NodeId node) { unreachable_times_[node] = clock_; }
   bool is_unreachable(NodeId node) const;
 
+  // See monitor_recruits().
+  void set_unanswering_nodes(std::vector<NodeId> nodes) { unanswering_nodes_ = std::move(nodes); }
+
   // Those of the register.
   void set_coordinators(const std::vector<NodeInfo>& coordinators) { coordinators_ = coordinators; }
   const std::vector<NodeInfo>& get_coordinators() const { return coordinators_; }
@@ -221,6 +224,7 @@ class NodeRegistry {
   std::vector<NodeInfo> coordinators_;
   std::map<NodeId, Duration> cut_off_times_;
   std::map<NodeId, Duration> unreachable_times_;
+  std::vector<NodeId> unanswering_nodes_;
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;

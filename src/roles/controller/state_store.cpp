@@ -1,5 +1,6 @@
 #include "roles/controller/state_store.h"
 
+#include "cluster/status/stop_conditions.h"
 #include "protocol/backup_protection.h"
 #include "roles/controller/state_changes.h"
 
@@ -78,9 +79,10 @@ bool StateStore::must_defer(const PendingRequest& pending, const ClusterStatus& 
   if (status.controller->recovery.phase != RecoveryPhase::complete) {
     return !can_decide_in_recovery(pending.request);
   }
-  return begins_maintenance(pending.request) && !status.is_fully_replicated &&
-         status.get_maintenance_seconds() == 0 &&
-         runtime_.get_time() - pending.arrival_time < kFullReplicationTimeout;
+  return begins_maintenance(pending.request) &&
+         runtime_.get_time() - pending.arrival_time < kFullReplicationTimeout &&
+         check_zone_may_stop(status, state_.configuration.maintenance, *pending.request.maintenance)
+             .has_error(ErrorCode::operation_failed);
 }
 
 bool StateStore::can_decide_in_recovery(const ConfigureRequest& request) const {

@@ -5,15 +5,14 @@
 
 namespace cirrus::controller {
 
-Task<Result<rpc::Empty>> StopAdvisor::handle_check_stop(CheckStopRequest request) {
+Task<Result<StopApproval>> StopAdvisor::handle_check_stop(CheckStopRequest request) {
   const uint64_t count_at_arrival = assessment_count_;
   co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
   if (assessment_count_ == count_at_arrival) {
     assessment_ = context_.store.assess_cluster();
     ++assessment_count_;
   }
-  CIRRUS_CO_RETURN_IF_ERROR(check_node_may_stop(assessment_, request.node));
-  co_return rpc::Empty{};
+  co_return check_node_may_stop(assessment_, request.node);
 }
 
 }  // namespace cirrus::controller

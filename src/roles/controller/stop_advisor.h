@@ -12,7 +12,7 @@ class StopAdvisor {
  public:
   explicit StopAdvisor(const ControllerContext& context) : context_(context) {}
 
-  Task<Result<rpc::Empty>> handle_check_stop(CheckStopRequest request);
+  Task<Result<StopApproval>> handle_check_stop(CheckStopRequest request);
 
  private:
   const ControllerContext& context_;

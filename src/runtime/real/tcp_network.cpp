@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "runtime/real/socket_address.h"
+#include "runtime/tcp_timeouts.h"
 
 namespace cirrus {
 namespace {
@@ -53,6 +54,7 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
     set_socket_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+    set_socket_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgmentTimeout / 1ms);
     if (poller_.watch(socket_.get(), *this)) return;
     // No event will ever arrive, so the connection fails as if the peer had closed it.
     shutdown(socket_.get(), SHUT_RDWR);

@@ -67,6 +67,7 @@ WorldOptions draw_hardware(Random& random) {
   network.min_latency = network.max_latency / draw_one_of(random, {2, 10});
   network.spike_probability = draw_one_of(random, {0.0, 0.001, 0.01});
   network.short_write_probability = draw_one_of(random, {0.0, 0.01, 0.1});
+  network.has_retransmission_backoff = random.draw_boolean(0.7);
   network.socket_buffer_bytes = draw_one_of<size_t>(random, {64, 1024, 1024}) * kKibibyte;
   hardware.disk.max_start_latency = draw_one_of<Duration>(random, {50us, 300us, 3ms});
   hardware.disk.max_sync_latency = draw_one_of<Duration>(random, {200us, 1ms, 4ms});

@@ -30,9 +30,10 @@ Task<Result<Watch>> create_watch(Transaction& transaction) {
 
 std::vector<FaultScript> list_fault_scripts() {
   std::vector<FaultScript> scripts;
-  for (const auto catalog : {get_coordinator_scripts(), get_move_scripts(), get_recovery_scripts(),
-                             get_storage_scripts(), get_cache_scripts(), get_client_scripts(),
-                             get_cost_scripts(), get_availability_zone_scripts()}) {
+  for (const auto catalog :
+       {get_coordinator_scripts(), get_move_scripts(), get_recovery_scripts(),
+        get_storage_scripts(), get_cache_scripts(), get_client_scripts(), get_cost_scripts(),
+        get_availability_zone_scripts(), get_stop_scripts()}) {
     scripts.insert(scripts.end(), catalog.begin(), catalog.end());
   }
   return scripts;

@@ -32,6 +32,7 @@ std::span<const FaultScript> get_cache_scripts();
 std::span<const FaultScript> get_client_scripts();
 std::span<const FaultScript> get_cost_scripts();
 std::span<const FaultScript> get_availability_zone_scripts();
+std::span<const FaultScript> get_stop_scripts();
 std::vector<FaultScript> list_fault_scripts();
 
 // What the scripts share. Those that take a mutable context run the world.

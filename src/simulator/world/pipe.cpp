@@ -1,11 +1,13 @@
 #include "simulator/world/pipe.h"
 
+#include "runtime/tcp_timeouts.h"
 #include "simulator/world.h"
 
 namespace cirrus::simulator {
 namespace {
 
 constexpr Duration kMinRetransmissionTimeout = 200ms;
+constexpr Duration kMaxRetransmissionTimeout = 120s;
 
 Error make_reset_error() { return {ErrorCode::connection_failed, "connection reset"}; }
 
@@ -30,7 +32,10 @@ void Socket::reset() {
 }
 
 Pipe::Pipe(Socket& sender, Socket& receiver)
-    : sender_(sender), receiver_(receiver), delivery_([this] { deliver_segments(); }) {}
+    : sender_(sender),
+      receiver_(receiver),
+      delivery_([this] { deliver_segments(); }),
+      abort_([this] { abort_connection(); }) {}
 
 Result<size_t> Pipe::write(BytesView bytes) {
   // A crashed process finishes its turn, and must observe nothing that makes it loop.
@@ -100,20 +105,40 @@ void Pipe::send_segment(BytesView bytes) {
 void Pipe::retransmit() {
   if (in_flight_.empty() || delivery_.is_scheduled()) return;
   World& world = sender_.process.get_world();
-  const Duration delay = world.get_random().draw_duration(100us, 20ms);
-  world.get_events().schedule(delivery_, world.get_time() + delay);
+  Duration time = stall_time_.value_or(world.get_time());
+  for (Duration timeout = kMinRetransmissionTimeout; time < world.get_time(); timeout *= 2) {
+    timeout = std::min(timeout, kMaxRetransmissionTimeout);
+    time += timeout;
+  }
+  world.get_events().schedule(delivery_, time + world.get_random().draw_duration(100us, 20ms));
+}
+
+void Pipe::hold_back_segments() {
+  World& world = sender_.process.get_world();
+  if (stall_time_.has_value() || !world.get_options().network.has_retransmission_backoff) return;
+  stall_time_ = world.get_time();
+  world.get_events().schedule(abort_, *stall_time_ + kAcknowledgmentTimeout);
+}
+
+// The peer is not told. A closed socket goes on retransmitting, as in a delayed duplicate request.
+void Pipe::abort_connection() {
+  if (!stall_time_.has_value() || sender_.state != Socket::State::open) return;
+  in_flight_.clear();
+  sender_.reset();
 }
 
 void Pipe::deliver_segments() {
   World& world = sender_.process.get_world();
   if (in_flight_.empty()) return;
-  if (!world.get_network().can_reach(sender_.process, receiver_.process)) return;
+  if (!world.get_network().can_reach(sender_.process, receiver_.process))
+    return hold_back_segments();
   if (sender_.is_client &&
       world.get_network().are_connections_blocked(sender_.process, receiver_.process)) {
-    return;
+    return hold_back_segments();
   }
   if (receiver_.state != Socket::State::open) {
-    if (!world.get_network().can_reach(receiver_.process, sender_.process)) return;
+    if (!world.get_network().can_reach(receiver_.process, sender_.process))
+      return hold_back_segments();
     in_flight_.clear();
     return sender_.reset();
   }
@@ -121,8 +146,9 @@ void Pipe::deliver_segments() {
     Bytes& bytes = in_flight_.front().bytes;
     if (world.get_network().is_segment_too_large(sender_.process, receiver_.process,
                                                  bytes.size())) {
-      return;
+      return hold_back_segments();
     }
+    stall_time_.reset();
     has_ended_ |= bytes.empty();
     if (received_.empty()) {
       received_ = std::move(bytes);

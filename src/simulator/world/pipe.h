@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <optional>
 
 #include "runtime/network.h"
 #include "simulator/world/event_queue.h"
@@ -27,7 +28,7 @@ struct Socket {
   void reset();
 };
 
-// One direction of a TCP connection. A partition delays its bytes, and never drops or reorders.
+// One direction of a TCP connection. It never reorders, and drops only the end of the stream.
 class Pipe {
  public:
   Pipe(Socket& sender, Socket& receiver);
@@ -51,6 +52,8 @@ class Pipe {
 
   void send_segment(BytesView bytes);
   void deliver_segments();
+  void hold_back_segments();
+  void abort_connection();
 
   Socket& sender_;
   Socket& receiver_;
@@ -61,7 +64,9 @@ class Pipe {
   bool has_ended_ = false;
   bool is_sender_waiting_ = false;
   FrameMeter frame_meter_;
+  std::optional<Duration> stall_time_;  // Of the first lost transmission of the oldest segment.
   Event delivery_;
+  Event abort_;
 };
 
 }  // namespace cirrus::simulator

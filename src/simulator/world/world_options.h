@@ -16,6 +16,9 @@ struct NetworkModel {
   Duration max_spike_latency = 20ms;
   // The chance that a write is accepted only in part, so that it arrives in pieces.
   double short_write_probability = 0.01;
+  // Whether bytes that a fault has held back wait for the next retransmission after it, and end the
+  // connection after kAcknowledgmentTimeout. Otherwise they arrive as soon as the fault ends.
+  bool has_retransmission_backoff = false;
   // For each direction of each connection.
   int64_t bytes_per_second = 1000 * kMebibyte;
   size_t socket_buffer_bytes = 1 * kMebibyte;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/status_format.h"
+#include "cluster/status/cluster_health.h"
 
 namespace cirrus::cli {
 namespace {
@@ -15,6 +16,23 @@ TEST(ReplicationSummary, NamesMissingCoordinators) {
             std::string::npos);
   state.coordinators.resize(5);
   EXPECT_NE(format_status_text(status).find(", fully replicated\n"), std::string::npos);
+}
+
+TEST(ReplicationSummary, CountsOnlyTheCoordinatorsThatVote) {
+  for (const auto& [live_count, expected] : {std::pair(9, "coordinators 9, of which 4 may fail\n"),
+                                             {5, "9, of which 5 can vote and 0 may fail\n"}}) {
+    ClusterStatus status;
+    ClusterState& state = status.view.emplace().state;
+    state.generations.emplace_back();
+    for (uint16_t port = 1; port <= 9; ++port) {
+      ObservedNode& node = status.nodes.emplace_back();
+      node.report.node = {port, {"host", port}, fmt::format("zone-{}", port)};
+      node.is_alive = port <= live_count;
+      state.coordinators.push_back(node.report.node);
+    }
+    assess_health(status, Status());
+    EXPECT_NE(format_status_text(status).find(expected), std::string::npos);
+  }
 }
 
 TEST(ReplicationSummary, MentionsAvailabilityZonesOnlyIfTheyAreRelevant) {

@@ -1,0 +1,131 @@
+// What `status`, `maintenance`, /safe-to-stop and `drain` say that the cluster can do without.
+
+#include "cluster/status/stop_conditions.h"
+#include "unit/controller/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+class StopApprovals : public ClusterFixture {
+ protected:
+  // Five zones have the stateless roles, the coordinators and the data, and four accept logs.
+  void start_with_one_spare_log_node() {
+    ClusterOptions options;
+    options.machines.assign(5, {{.stateless = true, .log = false, .storage = true}});
+    options.machines.resize(9, {kLogOnly});
+    start_cluster(std::move(options));
+    log_node = get_node_info(cluster->find_role(RoleKind::log));
+    for (size_t index = 5; index < 9; ++index) {
+      Process* node = cluster->get_machines()[index].nodes.front();
+      if (!has_role(*node, RoleKind::log)) spare = node;
+    }
+    ASSERT_EQ(fetch_status().fault_tolerance->zone_count, 1);
+    ASSERT_TRUE(call_controller(CheckStopRequest{log_node}).is_ok());
+  }
+
+  NodeInfo get_node_info(const Process& node) {
+    return cluster->inspect().reports.at(get_node_id(node)).node;
+  }
+
+  Status request_maintenance(const std::string& zone) {
+    return configure({.maintenance = Maintenance{.zone = zone},
+                      .maintenance_span = 900 * kVersionsPerSecond,
+                      .request_id = ++request_count})
+        .to_status();
+  }
+
+  void expect_only_log_zones_are_needed() {
+    const ClusterStatus status = fetch_status();
+    ASSERT_TRUE(status.is_fully_replicated);
+    EXPECT_EQ(status.fault_tolerance->zone_count, 0);
+    EXPECT_TRUE(call_controller(CheckStopRequest{log_node}).has_error(ErrorCode::operation_failed));
+    EXPECT_TRUE(request_maintenance(log_node.zone).has_error(ErrorCode::operation_failed));
+    const NodeInfo other_node = get_node_info(cluster->find_role(RoleKind::storage));
+    const Result<StopApproval> approval = call_controller(CheckStopRequest{other_node});
+    EXPECT_TRUE(approval.is_ok() && !approval->pauses_transactions);
+  }
+
+  NodeInfo log_node;
+  Process* spare = nullptr;
+  uint64_t request_count = 0;
+};
+
+TEST_F(StopApprovals, SpareWithAHungDiskDoesNotCount) {
+  start_with_one_spare_log_node();
+  spare->stall_disk(1h);
+  run_transactions(5s);
+  expect_only_log_zones_are_needed();
+}
+
+TEST_F(StopApprovals, SpareWithAFullDiskDoesNotCount) {
+  start_with_one_spare_log_node();
+  spare->get_device().capacity_bytes = spare->get_device().image.get_used_bytes() + kKibibyte;
+  run_transactions(5s);
+  expect_only_log_zones_are_needed();
+}
+
+TEST_F(StopApprovals, SpareWithABlockedPortDoesNotCount) {
+  start_with_one_spare_log_node();
+  get_network().block_connections(get_other_nodes({spare}), {spare});
+  run_transactions(5s);
+  expect_only_log_zones_are_needed();
+}
+
+TEST_F(StopApprovals, SpareThatANewControllerHasNeverSeenDoesNotCount) {
+  start_with_one_spare_log_node();
+  spare->crash();
+  run_transactions(2s);
+  expect_only_log_zones_are_needed();
+  cluster->find_role(RoleKind::controller).restart();
+  run_transactions(20s);
+  expect_only_log_zones_are_needed();
+}
+
+TEST_F(StopApprovals, MaintenanceIsNotExtendedOnceItsZoneIsNeeded) {
+  start_with_one_spare_log_node();
+  ASSERT_TRUE(request_maintenance(log_node.zone).is_ok());
+  EXPECT_TRUE(request_maintenance(log_node.zone).is_ok());
+  spare->crash();
+  run_transactions(2s);
+  EXPECT_TRUE(request_maintenance(log_node.zone).has_error(ErrorCode::operation_failed));
+  EXPECT_TRUE(call_controller(CheckStopRequest{log_node}).has_error(ErrorCode::operation_failed));
+}
+
+TEST_F(StopApprovals, DrainKeepsTheSpareThatAMaintenanceNeeds) {
+  start_with_one_spare_log_node();
+  ASSERT_TRUE(request_maintenance(log_node.zone).is_ok());
+  const NodeId spare_id = get_node_id(*spare);
+  ASSERT_TRUE(configure({.nodes_to_drain = {spare_id}}).is_ok());
+  const auto is_retired = [&] {
+    return cluster->inspect().view->state.configuration.is_retired(spare_id);
+  };
+  EXPECT_FALSE(run_transactions_until(is_retired, 20s));
+  ASSERT_TRUE(configure({.maintenance = Maintenance()}).is_ok());
+  EXPECT_TRUE(run_transactions_until(is_retired, 20s));
+}
+
+TEST_F(StopApprovals, DamagedTeammateCountsDuringAMaintenance) {
+  start_with_one_spare_log_node();
+  const ProcessList members = cluster->find_roles(RoleKind::storage);
+  const NodeInfo member = get_node_info(*members.at(0));
+  const NodeId teammate = get_node_id(*members.at(1));
+  ASSERT_TRUE(request_maintenance(member.zone).is_ok());
+  run_transactions(1s);
+  ControllerStatus controller = *call_controller(ControllerStatusRequest{});
+  ASSERT_TRUE(check_node_may_stop(assess_controller_status(controller), member).is_ok());
+  for (NodeStatus& node : controller.nodes) {
+    if (node.report.node.id == teammate) node.report.storage->is_damaged = true;
+  }
+  EXPECT_FALSE(check_node_may_stop(assess_controller_status(controller), member).is_ok());
+}
+
+TEST_F(StopApprovals, ThreeZonesGetOneApprovedWithAPause) {
+  start_cluster({.machines = std::vector(3, MachineLayout{kAnyRole}), .coordinator_count = 3});
+  const NodeInfo node = get_node_info(cluster->find_role(RoleKind::log));
+  const Result<StopApproval> approval = call_controller(CheckStopRequest{node});
+  EXPECT_TRUE(approval.is_ok() && approval->pauses_transactions);
+  EXPECT_TRUE(request_maintenance(node.zone).is_ok());
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
