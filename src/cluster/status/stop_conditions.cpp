@@ -248,10 +248,9 @@ Result<StopApproval> check_service_without(const ClusterStatus& status, const Dr
     }
     return make_error(ErrorCode::operation_failed,
                       "the cluster does not tolerate the loss of {}: {} other zones have {}, and "
-                      "transactions need {}; repair or add machines{}",
+                      "transactions need {}; repair or add machines",
                       describe_target(target), count_remaining_zones(requirement, is_stopped),
-                      requirement.subject, requirement.required_zone_count,
-                      target.zone.empty() ? ", or maintain one --zone at a time" : "");
+                      requirement.subject, requirement.required_zone_count);
   }
   return StopApproval();
 }
@@ -279,6 +278,12 @@ Status check_zone_may_stop(const ClusterStatus& status, const Maintenance& curre
     if (std::ranges::none_of(status.nodes, is_in_target)) {
       return make_error(ErrorCode::invalid_argument,
                         "no node has the {}; `cirruskv status` lists the nodes",
+                        describe_target(target));
+    }
+    if (target.zone.empty() && status.fault_tolerance->availability_zone_count == 0) {
+      return make_error(ErrorCode::operation_failed,
+                        "the cluster does not tolerate the loss of an availability zone; add "
+                        "machines, or maintain {} one --zone at a time",
                         describe_target(target));
     }
   }

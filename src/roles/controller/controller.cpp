@@ -220,7 +220,7 @@ class Controller final : public ControllerRole {
     while (!fault.is_controller_suspect) {
       RecoveredGeneration recovered = co_await run_recovery(fault);
       supervisor_.emplace(
-          context_, publisher_, stalls_, std::move(recovered),
+          context_, publisher_, stalls_, improvements_, std::move(recovered),
           apply_backoff(options_.commit_stall_timeout, stalled_generation_count_ / 2));
       co_await race(wait_for_fault(fault), wait_for_forced_recovery(fault),
                     wait_for_history_conflict(fault));
@@ -466,6 +466,7 @@ class Controller final : public ControllerRole {
   RecoveryStatus recovery_status_;
   NodeSessions sessions_{context_, publisher_, history_guard_, recovery_status_};
   StallMonitor stalls_{context_};
+  ImprovementBudget improvements_{options_, context_.views.get() == nullptr};
   OutageMonitor outages_;
   StopAdvisor stop_advisor_{context_};
   ClockReconciler clocks_{context_};

@@ -65,6 +65,9 @@ struct ControllerOptions {
   Duration maintenance_interval = 250ms;
   // A placement that is better, but not needed, must stay available this long to cause a recovery.
   Duration placement_improvement_delay = 3s;
+  // See ImprovementBudget.
+  Duration improvement_interval = 600s;
+  Duration first_placement_period = 60s;
   // A node that returns after a fault gets roles back only if a node with several has used this
   // many cores for `cpu_sample_period`. Otherwise it waits for the next recovery.
   double busy_core_count = 0.5;

@@ -60,11 +60,13 @@ size_t count_log_zones(const NodeRegistry& registry, const ClusterConfiguration&
 
 GenerationSupervisor::GenerationSupervisor(const ControllerContext& context,
                                            ViewPublisher& publisher, StallMonitor& stalls,
+                                           ImprovementBudget& improvements,
                                            RecoveredGeneration recovered,
                                            Duration commit_stall_timeout)
     : context_(context),
       publisher_(publisher),
       stalls_(stalls),
+      improvements_(improvements),
       reconciler_(context.registry, context.options, context.node.id, context.runtime.get_random()),
       detector_(context.registry, publish_first_view(std::move(recovered.transaction_roles)),
                 std::move(recovered.boot_ids), commit_stall_timeout) {}
@@ -179,6 +181,14 @@ std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& 
     return Fault{.reason = "a needed node answers its peers but not the controller",
                  .is_controller_suspect = true};
   }
+  if (check.silent_nodes.empty() &&
+      reconciler_.replace_cut_off_proxies(check.broken_links, view_)) {
+    context_.runtime.log(Severity::warning, "role_replaced",
+                         "a read version proxy has a broken link; generation {} continues",
+                         view_.get_generation().id);
+    publish_view();
+    return std::nullopt;
+  }
   registry.record_link_faults(check.blamed_nodes);
   for (const NodeId node : check.silent_nodes) registry.record_silence(node);
   context_.nodes_changed.notify_all();
@@ -193,8 +203,13 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
     co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
     std::optional<Fault> fault = reconciler_.find_recovery_reason(view_);
     if (!fault) continue;
+    if (fault->is_improvement && !improvements_.is_available(context_.registry.get_clock())) {
+      CIRRUS_PROBE("an improvement waits for the next recovery");
+      continue;
+    }
     const bool is_possible = co_await check_recovery_is_possible();
     if (!is_possible) continue;
+    if (fault->is_improvement) improvements_.record_improvement(context_.registry.get_clock());
     fault_ = std::move(fault);
     co_return;
   }

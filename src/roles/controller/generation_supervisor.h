@@ -4,6 +4,7 @@
 
 #include "roles/controller/failure_detection/fault_detector.h"
 #include "roles/controller/failure_detection/stall_monitor.h"
+#include "roles/controller/placement/improvement_budget.h"
 #include "roles/controller/placement/placement_reconciler.h"
 #include "roles/controller/recovery/recovery.h"
 #include "roles/controller/trim_plan.h"
@@ -17,8 +18,8 @@ class GenerationSupervisor {
  public:
   // Requires: the store's last operation wrote the generation.
   GenerationSupervisor(const ControllerContext& context, ViewPublisher& publisher,
-                       StallMonitor& stalls, RecoveredGeneration recovered,
-                       Duration commit_stall_timeout);
+                       StallMonitor& stalls, ImprovementBudget& improvements,
+                       RecoveredGeneration recovered, Duration commit_stall_timeout);
 
   // Returns when the generation must end.
   Task<Fault> run();
@@ -55,6 +56,7 @@ class GenerationSupervisor {
   ControllerContext context_;
   ViewPublisher& publisher_;
   StallMonitor& stalls_;
+  ImprovementBudget& improvements_;
   Condition view_published_;
   PlacementReconciler reconciler_;
   ClusterView view_;

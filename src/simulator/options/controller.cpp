@@ -17,6 +17,8 @@ void randomize_options(Random& random, ControllerOptions& options) {
   options.restarted_log_wait = random.draw_duration(0ms, 1s);
   options.maintenance_interval = random.draw_duration(20ms, 400ms);
   options.placement_improvement_delay = random.draw_duration(500ms, 5s);
+  options.improvement_interval = random.draw_boolean() ? 600s : random.draw_duration(5s, 60s);
+  options.first_placement_period = random.draw_duration(0s, 20s);
   options.coordinator_replacement_timeout = random.draw_duration(2s, 10s);
   if (random.draw_boolean()) {
     options.proxy_packets_per_second = 100;

@@ -39,6 +39,32 @@ bool return_after_recovery(FaultContext& context, Violations& violations) {
   return true;
 }
 
+// Machines join one by one, and nothing fails. Only growth and a better spread are unlimited.
+bool run_without_faults(FaultContext& context, Violations& violations) {
+  if (context.budget.has_damage()) return false;
+  const ControllerOptions& options = *context.cluster.get_options().roles.controller;
+  context.world.run_for(options.first_placement_period);
+  const auto reasons = std::make_shared<std::vector<std::string>>();
+  context.world.get_trace().add_observer([=](const TraceEvent& event) {
+    if (event.name == "recovery_started" && !event.message.starts_with("the size or the load") &&
+        !event.message.starts_with("the logs can spread")) {
+      reasons->emplace_back(event.message);
+    }
+  });
+  constexpr int kAddedMachineCount = 3;
+  constexpr Duration kAdditionInterval = 8s;
+  for (int index = 0; index < kAddedMachineCount; ++index) {
+    context.cluster.add_machine({context.random.draw_boolean() ? kStatelessOnly : kLogOnly});
+    context.world.run_for(kAdditionInterval);
+  }
+  const Duration duration = kAddedMachineCount * kAdditionInterval;
+  if (std::ssize(*reasons) > 1 + duration / options.improvement_interval) {
+    violations.add("cost: {} recoveries in {} s without a fault: {}", reasons->size(),
+                   to_seconds(duration), fmt::join(*reasons, "; "));
+  }
+  return true;
+}
+
 // A recovery would not help, because the new logs would wait for the same disks.
 bool stall_all_logs(FaultContext& context, Violations& violations) {
   const Duration stall = context.cluster.get_options().roles.controller->slow_disk_period + 1500ms;
@@ -170,6 +196,7 @@ bool has_early_trims(const ClusterOptions& options) {
 
 constexpr auto kScripts = std::to_array<FaultScript>({
     {"returning_node", return_after_recovery, has_short_penalties, true},
+    {"no_fault", run_without_faults, [](const ClusterOptions&) { return true; }, true},
     {"bootstrap_with_silent_logs", bootstrap_with_silent_logs, has_early_trims, true},
     {"all_logs_stalled", stall_all_logs, has_three_separate_logs, true},
     {"overloaded_retry", retry_after_overload},

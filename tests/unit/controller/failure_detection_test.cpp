@@ -78,7 +78,7 @@ TEST_F(FailureDetection, CutOrSlowLinkCostsNoMoreThanAPause) {
       for (const Process* node : cluster->find_roles(sender))
         get_network().delay_traffic(*node, peer, delay);
       EXPECT_LT(run_transactions(2s), kMaxOutage);
-      EXPECT_EQ(recovery_count, 1);
+      EXPECT_EQ(recovery_count, sender == RoleKind::read_version_proxy ? 0 : 1);
     }
   }
 }

@@ -19,6 +19,8 @@ struct Fault {
   bool is_cause_certain = true;
   // Another controller should run the recovery.
   bool is_controller_suspect = false;
+  // The generation works, is not overloaded, and tolerates as many faults as its successor would.
+  bool is_improvement = false;
 };
 
 // Decides from heartbeats and from the committed version whether one generation can continue.

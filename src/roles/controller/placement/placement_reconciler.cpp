@@ -9,6 +9,9 @@
 namespace cirrus::controller {
 namespace {
 
+// Link faults of read version proxies that are further apart have no common cause.
+constexpr Duration kProxyFaultMemory = 10s;
+
 std::vector<RoleInstance> list_replaceable_roles(const ClusterView& view) {
   std::vector<RoleInstance> instances = view.read_version_proxies;
   if (view.distributor) instances.push_back(*view.distributor);
@@ -86,6 +89,15 @@ bool differs_from_needed_counts(const ClusterView& view, const RoleCounts& count
          counts.log_groups != view.get_generation().log_groups.size();
 }
 
+// Whether the load needs more nodes than the roles of `view` have.
+bool is_overloaded(const ClusterView& view, const RoleCounts& counts) {
+  const TransactionRoles& roles = view.transaction_roles;
+  return counts.commit_proxies > roles.commit_proxies.size() ||
+         counts.resolvers > roles.resolvers.size() ||
+         counts.log_groups > view.get_generation().log_groups.size() ||
+         (counts.has_sequencer_node && !is_sequencer_apart(roles));
+}
+
 // The sequencer leaves the nodes of the proxies while they lack CPU time, and returns afterwards.
 bool should_move_sequencer(const TransactionRoles& current, const TransactionRoles& proposed,
                            const RoleCounts& counts, uint32_t busy_node_count) {
@@ -124,6 +136,27 @@ bool PlacementReconciler::update_replaceable_roles(ClusterView& view) {
       std::exchange(view.wrong_clock_nodes, placement.list_wrong_clock_nodes());
   return list_replaceable_roles(view) != old_instances ||
          view.wrong_clock_nodes != old_wrong_clock_nodes;
+}
+
+bool PlacementReconciler::replace_cut_off_proxies(const BrokenLinks& links, ClusterView& view) {
+  if (registry_.get_clock() < next_proxy_replacement_time_) return false;
+  NeededLinks generation_links =
+      list_needed_links({view.get_generation().log_groups, view.transaction_roles});
+  std::vector<NodeInfo> proxy_nodes;
+  for (const auto& [node, peer] : links) {
+    if (generation_links[node].contains(peer)) return false;
+    proxy_nodes.push_back(node == view.transaction_roles.sequencer.node ? peer : node);
+  }
+  if (list_zones(proxy_nodes).size() != 1) return false;
+
+  CIRRUS_PROBE("a read version proxy with a broken link is replaced without a recovery");
+  next_proxy_replacement_time_ = registry_.get_clock() + kProxyFaultMemory;
+  registry_.record_link_fault(proxy_nodes.front().id);
+  std::erase_if(view.read_version_proxies, [&](const RoleInstance& proxy) {
+    return std::ranges::count(proxy_nodes, proxy.node) > 0;
+  });
+  update_replaceable_roles(view);
+  return true;
 }
 
 void PlacementReconciler::update_instances(RoleKind kind, uint32_t count, Placement& placement,
@@ -169,7 +202,7 @@ bool PlacementReconciler::is_isolated(const RoleInstance& proxy) {
   CIRRUS_PROBE("a read version proxy cannot reach a live role");
   accusation_start_times_.erase(start_time);
   for (const NodeId suspect : health->suspected_nodes) {
-    accusers_[suspect].insert(proxy.node.id);
+    accusers_[suspect][proxy.node.id] = now;
     registry_.record_link_fault(suspect);
   }
   registry_.record_link_fault(proxy.node.id);
@@ -242,7 +275,10 @@ bool PlacementReconciler::is_move_justified(const ClusterView& view, const Place
 }
 
 std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView& view) {
-  for (const auto& [suspect, accusers] : accusers_) {
+  for (auto& [suspect, accusers] : accusers_) {
+    std::erase_if(accusers, [&](const auto& entry) {
+      return registry_.get_clock() - entry.second >= kProxyFaultMemory;
+    });
     if (accusers.size() < 2) continue;
     return Fault{fmt::format("read version proxies on {} nodes cannot reach node {}",
                              accusers.size(), registry_.describe_node(suspect)),
@@ -321,8 +357,11 @@ std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView
     CIRRUS_PROBE("a recovery spreads the logs over the availability zones");
     return Fault{"the logs can spread over more availability zones"};
   }
-  if (is_resized) return Fault{"the size or the load of the cluster changed"};
-  return Fault{slowness.value_or("less busy nodes are available")};
+  if (is_resized && is_overloaded(view, counts))
+    return Fault{"the size or the load of the cluster changed"};
+  return Fault{.reason = is_resized ? "fewer roles suffice for the load"
+                                    : slowness.value_or("less busy nodes are available"),
+               .is_improvement = true};
 }
 
 }  // namespace cirrus::controller

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "roles/controller/failure_detection/fault_detector.h"
+#include "roles/controller/failure_detection/link_check.h"
 
 namespace cirrus::controller {
 
@@ -21,6 +22,10 @@ class PlacementReconciler {
   // Adds, moves and removes those roles, which needs no recovery, and lists the wrong clocks.
   // Returns whether `view` changed.
   bool update_replaceable_roles(ClusterView& view);
+
+  // Replaces the read version proxies of one zone, if no other role needs one of `links`. Returns
+  // false otherwise, and if the last such replacement was recent, because it has then not helped.
+  bool replace_cut_off_proxies(const BrokenLinks& links, ClusterView& view);
 
   // Call at the start of the generation. `previous_view` names nodes that a new controller has
   // never seen, and may be null.
@@ -52,8 +57,10 @@ class PlacementReconciler {
 
   // For each read version proxy, since when it has suspected a peer.
   std::map<rpc::ServiceId, Duration> accusation_start_times_;
-  // For each suspected node, the nodes of the proxies that were replaced for suspecting it.
-  std::map<NodeId, std::set<NodeId>> accusers_;
+  // For each suspected node, the nodes of the proxies that were replaced for suspecting it, and
+  // when.
+  std::map<NodeId, std::map<NodeId, Duration>> accusers_;
+  Duration next_proxy_replacement_time_{};
   // Of each known node when the generation began. That of a dead or hung node is the highest.
   std::map<Address, uint32_t> initial_penalties_;
   std::vector<Address> initial_restricted_nodes_;
