@@ -8,4 +8,4 @@
 - **Rejected by reasoning:** treating the table's range as unreadable, because one small upper table can span all keys. Dropping the newer runs, because clears and compactions have already changed the older ones. An older marker, because the replay would repeat atomic operations.
 - **Tests:** `Damages/LostTable.*`, which loses each table in turn, and `UnreadableRange.ExtractionKeepsTheRowsBetweenMergedRanges`.
 - **Cost:** none on the read or write path, and no change of a format.
-- **Limits:** such ranges do not replay the logs, and the plan may list more tenants than have lost a row. The manifest lacks a table's bounds, so the last table of any run counts as holding private keys. A copy in RocksDB with a lost table, and one without both manifests, still supply nothing.
+- **Limits:** such ranges do not replay the logs, and the plan may list more tenants than have lost a row. The manifest lacks a table's bounds, so the last table of any run counts as holding private keys. A copy without both manifests still supplies nothing. [RocksDB](bug-recover-gives-up-rocksdb-copy.md) was fixed later.

@@ -91,19 +91,20 @@ const NodeInfo* find_member_to_replace(NodeSpan members, const NodeInfo& candida
   return best;
 }
 
-bool should_exchange_members(NodeSpan receiver, NodeSpan donor) {
-  for (const NodeInfo& outgoing : receiver) {
-    if (count_colocated_members(receiver, outgoing) == 0) continue;
-    for (const NodeInfo& incoming : donor) {
-      if (incoming.availability_zone.empty()) continue;
+std::vector<const NodeInfo*> list_exchangeable_members(NodeSpan receiver, NodeSpan donor) {
+  std::vector<const NodeInfo*> members;
+  for (const NodeInfo& incoming : donor) {
+    if (incoming.availability_zone.empty()) continue;
+    const auto lowers_skew = [&](const NodeInfo& outgoing) {
       const int64_t reduction = compute_skew_reduction(receiver, outgoing, incoming).value_or(0);
-      if (reduction <= 0) continue;
+      if (reduction <= 0) return false;
       const std::optional<int64_t> donor_reduction =
           compute_skew_reduction(donor, incoming, outgoing);
-      if (donor_reduction.has_value() && reduction + *donor_reduction > 0) return true;
-    }
+      return donor_reduction.has_value() && reduction + *donor_reduction > 0;
+    };
+    if (std::ranges::any_of(receiver, lowers_skew)) members.push_back(&incoming);
   }
-  return false;
+  return members;
 }
 
 DonorSearch::DonorSearch(const TeamNodes& teams, NodeSpan spares, size_t replica_count)

@@ -42,9 +42,12 @@ size_t compute_skew(NodeSpan members);
 // Rule 3: returns the member whose replacement by `candidate` lowers the skew most, or null.
 const NodeInfo* find_member_to_replace(NodeSpan members, const NodeInfo& candidate);
 
-// Rule 3 without a free node: whether an exchange of two members lowers both the skew of `receiver`
-// and the sum for both sets.
-bool should_exchange_members(NodeSpan receiver, NodeSpan donor);
+// Rule 3 without a free node: returns the members of `donor` whose exchange with one of `receiver`
+// lowers both the skew of `receiver` and the sum for both sets.
+std::vector<const NodeInfo*> list_exchangeable_members(NodeSpan receiver, NodeSpan donor);
+inline bool should_exchange_members(NodeSpan receiver, NodeSpan donor) {
+  return !list_exchangeable_members(receiver, donor).empty();
+}
 
 // The nodes of each team.
 using TeamNodes = std::map<TeamId, std::vector<NodeInfo>>;

@@ -79,12 +79,17 @@ struct StorageProgress {
   // Set until the copy is converted to the native engine: the bytes of rows that remain in RocksDB.
   std::optional<uint64_t> unconverted_bytes;
   bool is_converting = false;  // False while the conversion waits, for example for a teammate.
+  // The size of the engine's tables, after compression. If absent, `stored_bytes` applies.
+  std::optional<uint64_t> file_bytes;
+  // `compaction_bytes` grows with the tables up to this size. A spare reports it too.
+  uint64_t max_compaction_bytes = 0;
   CIRRUS_FIELDS((1, team), (2, joined_version), (3, has_complete_copy), (4, applied_version),
                 (5, committed_version), (6, durable_version), (7, retained_version),
                 (8, stored_bytes), (9, queued_bytes), (10, unpersisted_bytes),
                 (11, compaction_bytes), (12, is_stranded), (13, is_damaged), (14, timeline),
                 (20, rebuild_stall), (21, fetch_stall), (22, may_hold_lost_commits),
-                (30, unconverted_bytes), (31, is_converting));
+                (30, unconverted_bytes), (31, is_converting), (32, file_bytes),
+                (33, max_compaction_bytes));
 };
 
 // The recent median durations of operations that are the same on every node; zero if not measured.

@@ -19,8 +19,10 @@ struct ShardLoad {
   // Keys strictly inside `range` that halve its bytes and its traffic; empty if there is none.
   Bytes size_split_key;
   Bytes traffic_split_key;
+  // The disk space for each of `stored_bytes`, after prefix encoding and compression.
+  double file_ratio = 1;
   CIRRUS_FIELDS((1, range), (2, stored_bytes), (3, reads_per_second), (4, writes_per_second),
-                (5, size_split_key), (6, traffic_split_key));
+                (5, size_split_key), (6, traffic_split_key), (7, file_ratio));
 };
 
 struct ShardLoadsReply {

@@ -25,6 +25,7 @@ const std::map<std::string, Scenario> kScenarios = {
     {"lost-disks", run_lost_disks_scenario},
     {"restore", run_restore_scenario},
     {"recreation", run_recreation_scenario},
+    {"uneven-disks", run_uneven_disks_scenario},
     {"availability-zones", run_availability_zone_scenario},
     {"calibration", run_calibration_scenario},
     {"calibration-slice", run_slice_calibration_scenario},

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/placement_policy.h"
+#include "cluster/spread_transfers.h"
 #include "protocol/zone_label.h"
 
 namespace cirrus {
@@ -38,7 +38,9 @@ class SpreadAssessment {
  public:
   explicit SpreadAssessment(ClusterStatus& status) : status_(status) {
     for (const ObservedNode& node : status.nodes) {
-      if (node.is_alive) live_nodes_[node.report.node.id] = &node.report.node;
+      if (!node.is_alive) continue;
+      live_nodes_[node.report.node.id] = &node.report.node;
+      space_.add_node(node.report);
     }
   }
 
@@ -132,30 +134,43 @@ class SpreadAssessment {
     const size_t replica_count = status_.view->state.configuration.replica_count;
     const DonorSearch search(teams, spares, replica_count);
     std::vector<TeamId> skewed_teams;
-    bool lacks_spare = false;
+    bool has_fitting_transfer = false;
     for (const auto& [id, members] : teams) {
       if (compute_skew(members) == 0) continue;
       const bool has_joiner = members.size() > replica_count;
-      const bool has_spare = has_joiner || can_spread(members, spares);
-      if (!has_spare && search.list_donors(id).empty()) continue;
+      if (!has_joiner && !can_spread(members, spares) && search.list_donors(id).empty()) continue;
       skewed_teams.push_back(id);
-      lacks_spare |= !has_spare;
+      has_fitting_transfer |= has_joiner || std::ranges::any_of(spares, [&](const NodeInfo& spare) {
+                                return can_spread_team(space_, members, spare);
+                              });
     }
     if (skewed_teams.empty()) return;
-    report_skew(fmt::format("{} teams, such as team {}, are", skewed_teams.size(), skewed_teams[0]),
-                lacks_spare ? "; that needs a spare storage node, or free space for the data of "
-                              "one team on the others"
-                            : "");
+    const std::string subject =
+        fmt::format("{} teams, such as team {}, are", skewed_teams.size(), skewed_teams[0]);
+    const auto is_possible = [&](const Dissolution& dissolution) {
+      return can_absorb_donor(teams, dissolution,
+                              space_.get_copy_bytes(teams.at(dissolution.donor)), space_);
+    };
+    if (has_fitting_transfer ||
+        std::ranges::any_of(list_dissolutions(teams, search, space_), is_possible)) {
+      return report_skew(subject);
+    }
+    // The replicas are spread as well as the disks permit.
+    status_.problems.push_back(
+        fmt::format("{} not spread over the availability zones; that needs a spare storage node "
+                    "with room for a copy, or free space for the data of one team on the others",
+                    subject));
   }
 
-  void report_skew(std::string_view subject, std::string_view advice = "") {
+  void report_skew(std::string_view subject) {
     status_.is_fully_replicated = false;
     status_.problems.push_back(
-        fmt::format("{} not yet spread over the availability zones{}", subject, advice));
+        fmt::format("{} not yet spread over the availability zones", subject));
   }
 
   ClusterStatus& status_;
   HashMap<NodeId, const NodeInfo*> live_nodes_;
+  DiskSpaceTable space_;
 };
 
 }  // namespace

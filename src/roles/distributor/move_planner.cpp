@@ -1,9 +1,9 @@
 #include "roles/distributor/move_planner.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/probe.h"
+#include "roles/distributor/evacuation_admission.h"
 #include "roles/distributor/evacuation_choice.h"
 #include "roles/distributor/shard_planner.h"
 #include "roles/distributor/team_planner.h"
@@ -24,29 +24,6 @@ constexpr size_t kMaxShardsPerMove = 32;
 // Bounds the size of a delta.
 constexpr size_t kMaxSwapsPerDelta = 64;
 
-struct TeamLoad {
-  TeamId id = kNoTeam;
-  Load load;  // As it will be after the running moves.
-  std::vector<const PlacedShard*> idle_shards;
-  size_t move_count = 0;  // Without the held moves, which copy nothing.
-  size_t held_move_count = 0;
-  double moving_bytes = 0;
-  double busy_moving_bytes = 0;  // The part of `moving_bytes` in shards with noticeable traffic.
-  double usable_bytes = std::numeric_limits<double>::infinity();
-  // What the team can receive and still stay well clear of its margin.
-  double spare_bytes = std::numeric_limits<double>::infinity();
-  size_t live_count = 0;
-  CopyCounts copies;
-  bool is_evacuating = false;
-  bool is_full = false;
-  bool is_short_of_space = false;  // It is full, must restrict a tenant, or is within its margin.
-  bool can_receive = false;
-  bool has_suspect = false;
-  // Such a team gives up no shard for its size: the move would slow the rebuild, or restart an
-  // evacuation that the rebuild has just cancelled.
-  bool is_rebuilding = false;
-};
-
 class MovePlanner {
  public:
   MovePlanner(const Metadata& metadata, const NodeHealthTable& health_table,
@@ -57,11 +34,9 @@ class MovePlanner {
         layout_(layout),
         options_(options),
         budget_(budget),
-        transfer_destinations_(find_transfer_destinations(metadata)) {
+        space_(project_disk_space(metadata, health_table)) {
     const std::set<TeamId> incomplete_teams = find_teams_to_evacuate(metadata, health_table);
-    for (const auto& [id, team] : metadata.get_teams()) {
-      teams_[id] = assess_team(team, health_table, incomplete_teams.contains(id));
-    }
+    teams_ = assess_teams(metadata, health_table, layout, incomplete_teams);
     for (const TeamId id :
          select_current_evacuations(incomplete_teams, metadata, health_table, layout)) {
       teams_.at(id).is_evacuating = true;
@@ -75,11 +50,8 @@ class MovePlanner {
       }
       teams_.at(shard.placement.owner).load += shard.load;
     }
-    for (const TeamId id : find_waiting_teams(metadata, health_table))
-      teams_.at(id).can_receive = false;
-    if (const TeamId id = find_team_to_dissolve(metadata, health_table); id != kNoTeam) {
-      dissolve_team(teams_.at(id));
-    }
+    admit_evacuations(teams_, space_, find_transfer_destinations(metadata));
+    choose_dissolution();
     std::map<TeamId, double> traffic_by_team;
     for (const auto& [id, team] : teams_) traffic_by_team[id] = team.load.traffic;
     budget.record_traffic(traffic_by_team, get_fair_traffic(), 2 * layout.shard_limit.weight,
@@ -108,45 +80,32 @@ class MovePlanner {
   }
 
  private:
-  static TeamLoad assess_team(const Team& team, const NodeHealthTable& health_table,
-                              bool is_incomplete) {
-    using enum MemberState;
-    TeamLoad result{.id = team.id, .is_full = team.is_full, .is_short_of_space = team.is_full};
-    result.live_count = health_table.count_members(team, {serving, copying, leaving});
-    result.is_rebuilding = health_table.count_members(team, {copying}) > 0;
-    result.copies = health_table.count_copies(team);
-    result.can_receive = !is_incomplete && can_receive_shards(team, health_table) &&
-                         health_table.are_all_survivors_alive(team);
-    for (const TeamMember& member : team.members) {
-      if (const NodeReport* report = health_table.find_live_node(member.node.id)) {
-        result.has_suspect |= !health_table.is_healthy(member.node.id);
-        const int64_t bytes =
-            health_table.get_usable_bytes(*report) - NodeHealthTable::get_reserved_bytes(*report);
-        result.usable_bytes = std::min(result.usable_bytes, static_cast<double>(bytes));
-        const int64_t surplus_bytes = health_table.get_surplus_bytes(*report);
-        const int64_t spare_bytes = surplus_bytes - health_table.get_release_bytes(*report);
-        result.is_short_of_space |= (team.restrictions.empty() ? surplus_bytes : spare_bytes) < 0;
-        result.spare_bytes = std::min(result.spare_bytes, static_cast<double>(spare_bytes));
-      }
+  // A better spread is not worth full disks. Each move lowers the room of the other teams by less
+  // than it lowers the need, so a dissolution that has begun continues.
+  void choose_dissolution() {
+    const std::vector<Dissolution> dissolutions = find_dissolutions(metadata_, health_table_);
+    if (dissolutions.empty()) return;
+    TeamNodes receivers;
+    for (const auto& [id, team] : teams_) {
+      if (team.can_receive) receivers[id] = team.nodes;
     }
-    return result;
-  }
-
-  // A better spread is not worth full disks. The start needs more space than the rest, so that the
-  // moves themselves do not reverse the decision.
-  void dissolve_team(TeamLoad& team) {
-    const bool has_started = team.move_count > 0 || team.idle_shards.empty();
-    if (!has_started && !layout_.is_fully_measured) return;
-    double needed_bytes = 0;
-    for (const PlacedShard* shard : team.idle_shards) needed_bytes += shard->stored_bytes;
-    double spare_bytes = 0;
-    for (const auto& [id, other] : teams_) {
-      if (id != team.id && other.can_receive) spare_bytes += std::max(other.spare_bytes, 0.0);
+    for (const Dissolution& dissolution : dissolutions) {
+      TeamLoad& donor = teams_.at(dissolution.donor);
+      if (!donor.is_sending && !donor.idle_shards.empty() && !layout_.is_fully_measured) return;
+      const bool does_fit =
+          can_absorb_donor(receivers, dissolution, donor.count_idle_bytes(), space_);
+      // The rows of a running move count twice once they have arrived, so its end may make room.
+      if (!does_fit && !donor.is_sending) continue;
+      donor.can_receive = false;
+      // As spares with their old rows, its nodes would form the same team again.
+      if (!does_fit || (donor.idle_shards.empty() && !dissolution.is_node_ready)) return;
+      CIRRUS_PROBE("a team is evacuated, so that its members can spread another");
+      donor.is_evacuating = true;
+      donor.evacuation_purpose = TransferPurpose::improvement;
+      teams_.at(dissolution.receiver).max_incoming_bytes = static_cast<int64_t>(
+          static_cast<double>(dissolution.receiver_room) / kDissolutionRoomFactor);
+      return;
     }
-    if (spare_bytes < needed_bytes * (has_started ? 1 : 1.5)) return;
-    CIRRUS_PROBE("a team is evacuated, so that its members can spread another");
-    team.is_evacuating = true;
-    team.can_receive = false;
   }
 
   // Returns kNoTeam unless exactly one other team shares shards with `team`.
@@ -209,8 +168,13 @@ class MovePlanner {
       ++destination.held_move_count;
       return;
     }
-    destination.usable_bytes -= shard.stored_bytes;
-    destination.spare_bytes -= shard.stored_bytes;
+    if (!shard.placement.is_swapped) {
+      const int64_t file_bytes = source.get_file_bytes(shard);
+      space_.add_incoming_bytes(destination.nodes, file_bytes);
+      destination.incoming_bytes += file_bytes;
+      source.leaving_bytes += file_bytes;
+      source.is_sending = true;
+    }
     for (TeamLoad* team : {&source, &destination}) {
       ++team->move_count;
       team->moving_bytes += shard.stored_bytes;
@@ -222,7 +186,6 @@ class MovePlanner {
   void start_move(const PlacedShard& shard, TeamLoad& destination) {
     std::erase(teams_.at(shard.placement.owner).idle_shards, &shard);
     count_move(shard, destination);
-    transfer_destinations_.try_emplace(shard.placement.owner, destination.id);
     changes_.emplace_back(AssignShard{shard.range, {shard.placement.owner, destination.id}});
   }
 
@@ -232,62 +195,95 @@ class MovePlanner {
   }
 
   bool can_send(const TeamLoad& team) const {
-    return has_move_capacity(team) && team.live_count > 0 && !team.idle_shards.empty();
+    return has_move_capacity(team) && !team.nodes.empty() && !team.idle_shards.empty();
   }
 
-  // Only an evacuation adds load to a suspect.
-  bool can_move(const TeamLoad& source, const TeamLoad& destination, double byte_count) const {
-    const auto entry = transfer_destinations_.find(source.id);
-    if (entry != transfer_destinations_.end() && entry->second != destination.id &&
-        source.copies.needs_member_transfer_to(destination.copies)) {
-      return false;
-    }
-    return destination.id != source.id && destination.can_receive &&
-           (source.is_evacuating || !destination.has_suspect) && has_move_capacity(destination) &&
-           (source.is_evacuating || source.is_full ? destination.usable_bytes
-                                                   : destination.spare_bytes) >= byte_count &&
-           source.copies.permits_move_to(destination.copies, source.is_evacuating);
+  // An evacuation that does not fit moves only the shards that gain a copy, or keep all.
+  bool is_move_useful(const TeamLoad& source, const TeamLoad& destination) const {
+    if (source.copies.needs_member_transfer_to(destination.copies))
+      return destination.id == source.transfer_destination;
+    return !source.is_evacuating || source.evacuation_purpose.has_value() ||
+           destination.copies.surviving_count >=
+               std::min<size_t>(source.copies.surviving_count + 1,
+                                health_table_.get_configuration().replica_count);
   }
 
-  TeamLoad* find_lightest_destination(const TeamLoad& source, double Load::* quantity,
-                                      double byte_count) {
+  bool can_move(const TeamLoad& source, const TeamLoad& destination, int64_t file_bytes,
+                TransferPurpose purpose = TransferPurpose::improvement) const {
+    if (destination.id == source.transfer_destination) purpose = TransferPurpose::repair;
+    return source.may_send_to(destination) && is_move_useful(source, destination) &&
+           has_move_capacity(destination) &&
+           destination.incoming_bytes + file_bytes <= destination.max_incoming_bytes &&
+           space_.has_room(destination.nodes, file_bytes, purpose);
+  }
+
+  TeamLoad* find_lightest_destination(const TeamLoad& source, int64_t file_bytes,
+                                      TransferPurpose purpose) {
     TeamLoad* lightest = nullptr;
     for (auto& [id, team] : teams_) {
-      if (!can_move(source, team, byte_count)) continue;
-      if (lightest == nullptr || team.load.*quantity < lightest->load.*quantity) lightest = &team;
+      if (lightest != nullptr && team.load.weight >= lightest->load.weight) continue;
+      if (can_move(source, team, file_bytes, purpose)) lightest = &team;
     }
     return lightest;
   }
 
+  // A team that lacks space gives up only its deficit. Its shards use the margin of another team
+  // only while that ends a full disk, or completes an evacuation.
   void unload_team(TeamLoad& source) {
-    while (can_send(source)) {
-      const PlacedShard& shard =
-          **std::ranges::max_element(source.idle_shards, {}, &PlacedShard::stored_bytes);
-      if (!source.is_evacuating && shard.stored_bytes == 0) return;
-      TeamLoad* destination = find_lightest_destination(source, &Load::weight, shard.stored_bytes);
-      if (destination == nullptr) return;
-      if (source.is_evacuating && source.idle_shards.size() > options_.max_moves_per_team) {
-        start_move(merge_with_neighbors(shard, source, *destination), *destination);
-      } else {
-        start_move(shard, *destination);
-      }
+    const auto has_deficit = [&](TransferPurpose purpose) {
+      return !space_.has_room(source.nodes, -source.leaving_bytes, purpose);
+    };
+    std::ranges::stable_sort(source.idle_shards, std::greater<>(), [&](const PlacedShard* shard) {
+      return source.get_file_bytes(*shard);
+    });
+    while (can_send(source) &&
+           (source.is_evacuating || has_deficit(TransferPurpose::improvement))) {
+      if (move_largest_shard(source, TransferPurpose::improvement)) continue;
+      const bool may_use_margin = source.evacuation_purpose == TransferPurpose::repair ||
+                                  (source.is_full && has_deficit(TransferPurpose::repair));
+      if (!may_use_margin || !move_largest_shard(source, TransferPurpose::repair)) return;
     }
+  }
+
+  // Returns whether a shard fits on another team. Requires: the idle shards are sorted by size.
+  bool move_largest_shard(TeamLoad& source, TransferPurpose purpose) {
+    const auto find_destination = [&](const PlacedShard* shard) {
+      return find_lightest_destination(source, source.get_file_bytes(*shard), purpose);
+    };
+    const bool is_admitted =
+        source.evacuation_purpose.has_value() || source.transfer_destination != kNoTeam;
+    const auto is_eligible = [&](const PlacedShard* shard) {
+      return is_admitted || shard->file_bytes > 0 ||
+             (source.is_evacuating && shard->measurement != nullptr);
+    };
+    const auto first_fitting = std::ranges::partition_point(
+        source.idle_shards, [&](const PlacedShard* shard) { return !find_destination(shard); });
+    const auto position = std::find_if(first_fitting, source.idle_shards.end(), is_eligible);
+    if (position == source.idle_shards.end()) return false;
+    const PlacedShard& shard = **position;
+    TeamLoad& destination = *find_destination(&shard);
+    if (source.is_evacuating && source.idle_shards.size() > options_.max_moves_per_team) {
+      start_move(merge_with_neighbors(shard, source, destination, purpose), destination);
+    } else {
+      start_move(shard, destination);
+    }
+    return true;
   }
 
   // A move takes seconds however small it is, so many small shards leave as few larger ones.
   // Removes the merged shards from `source.idle_shards`.
   PlacedShard merge_with_neighbors(const PlacedShard& shard, TeamLoad& source,
-                                   const TeamLoad& destination) {
-    const double max_bytes =
-        std::min(destination.usable_bytes, static_cast<double>(options_.max_moving_bytes_per_team) /
-                                               static_cast<double>(options_.max_moves_per_team));
+                                   const TeamLoad& destination, TransferPurpose purpose) {
+    const double max_bytes = static_cast<double>(options_.max_moving_bytes_per_team) /
+                             static_cast<double>(options_.max_moves_per_team);
     PlacedShard merged = shard;
     std::erase(source.idle_shards, &shard);
     for (size_t count = 1; count < kMaxShardsPerMove && shard.measurement != nullptr; ++count) {
       const auto neighbor = std::ranges::find_if(source.idle_shards, [&](const PlacedShard* each) {
         return (each->range.begin == merged.range.end || each->range.end == merged.range.begin) &&
                each->measurement != nullptr &&
-               merged.stored_bytes + each->stored_bytes <= max_bytes;
+               merged.stored_bytes + each->stored_bytes <= max_bytes &&
+               can_move(source, destination, merged.file_bytes + each->file_bytes, purpose);
       });
       if (neighbor == source.idle_shards.end()) break;
       CIRRUS_PROBE("adjacent shards are evacuated in one move");
@@ -312,18 +308,48 @@ class MovePlanner {
     for (TeamLoad* source : sources) {
       if (quantity == &Load::weight && source->is_rebuilding) continue;
       while (source->load.*quantity > layout_.team_mean.*quantity && can_send(*source)) {
-        TeamLoad* destination = find_lightest_destination(*source, quantity, 0);
-        if (destination == nullptr ||
-            std::max(source->*moving_bytes, destination->*moving_bytes) >= max_moving_bytes) {
+        const PlacedShard* shard = nullptr;
+        // The lightest team may have no room for any shard.
+        for (TeamLoad* destination : list_lighter_teams(*source, quantity, tolerance)) {
+          if (!can_move(*source, *destination, 0)) continue;
+          if (std::max(source->*moving_bytes, destination->*moving_bytes) >= max_moving_bytes)
+            break;
+          shard = choose_shard(*source, *destination, quantity);
+          if (shard == nullptr) continue;
+          if (quantity == &Load::traffic) budget_.spend_bytes(source->id, shard->stored_bytes);
+          start_move(*shard, *destination);
           break;
         }
-        if (source->load.*quantity - destination->load.*quantity <= tolerance) break;
-        const PlacedShard* shard = choose_shard(*source, *destination, quantity);
         if (shard == nullptr) break;
-        if (quantity == &Load::traffic) budget_.spend_bytes(source->id, shard->stored_bytes);
-        start_move(*shard, *destination);
       }
     }
+  }
+
+  // Returns the teams that are lighter by more than `tolerance`, the lightest first.
+  std::vector<TeamLoad*> list_lighter_teams(const TeamLoad& source, double Load::* quantity,
+                                            double tolerance) {
+    std::vector<TeamLoad*> lighter_teams;
+    for (auto& [id, team] : teams_) {
+      if (source.load.*quantity - team.load.*quantity > tolerance) lighter_teams.push_back(&team);
+    }
+    std::ranges::stable_sort(lighter_teams, {},
+                             [quantity](const TeamLoad* team) { return team->load.*quantity; });
+    return lighter_teams;
+  }
+
+  // The mean weight of the teams whose disks let them reach it.
+  double get_attainable_mean_weight() {
+    if (attainable_mean_weight_.has_value()) return *attainable_mean_weight_;
+    std::vector<double> capacities;
+    for (const auto& [id, team] : teams_) {
+      const int64_t room = space_.compute_room(team.nodes, TransferPurpose::improvement);
+      capacities.push_back(team.load.weight + static_cast<double>(std::max<int64_t>(room, 0)));
+    }
+    std::ranges::sort(capacities, std::greater<>());
+    double mean = layout_.team_mean.weight;
+    for (; capacities.size() > 1 && capacities.back() < mean; capacities.pop_back())
+      mean += (mean - capacities.back()) / static_cast<double>(capacities.size() - 1);
+    return attainable_mean_weight_.emplace(mean);
   }
 
   // The move of the whole shard would nearly reverse `gap`, and delay the split by its duration.
@@ -335,10 +361,12 @@ class MovePlanner {
   // Returns the shard that narrows the gap most; for traffic, most for each byte. A move for one
   // quantity must not open a gap in the other, or the two goals would undo each other.
   const PlacedShard* choose_shard(const TeamLoad& source, const TeamLoad& destination,
-                                  double Load::* quantity) const {
+                                  double Load::* quantity) {
     const bool is_for_traffic = quantity == &Load::traffic;
-    const double max_weight = layout_.team_mean.weight + get_weight_tolerance();
-    if (is_for_traffic && destination.load.weight > max_weight) return nullptr;
+    if (is_for_traffic &&
+        destination.load.weight > get_attainable_mean_weight() + get_weight_tolerance()) {
+      return nullptr;
+    }
     const double gap = source.load.*quantity - destination.load.*quantity;
     const double traffic_headroom = std::max(get_fair_traffic() - destination.load.traffic,
                                              options_.min_busy_operations_per_second / 8);
@@ -352,7 +380,7 @@ class MovePlanner {
       const double gain = std::min(shard->load.*quantity, gap - shard->load.*quantity);
       const double score = is_for_traffic ? gain / (1 + shard->load.weight) : gain;
       if (gain <= min_gain || score <= best_score) continue;
-      if (!can_move(source, destination, shard->stored_bytes)) continue;
+      if (!can_move(source, destination, shard->file_bytes)) continue;
       best = shard;
       best_score = score;
     }
@@ -369,7 +397,7 @@ class MovePlanner {
       const TeamLoad& source = teams_.at(shard.placement.owner);
       TeamLoad& destination = teams_.at(neighbor.placement.owner);
       if (source.is_rebuilding) continue;
-      if (can_send(source) && can_move(source, destination, shard.stored_bytes)) {
+      if (can_send(source) && can_move(source, destination, shard.file_bytes)) {
         CIRRUS_PROBE("a tiny shard moves to its neighbor's team");
         start_move(shard, destination);
         ++index;
@@ -382,8 +410,9 @@ class MovePlanner {
   const ShardLayout& layout_;
   const DistributorOptions& options_;
   MoveBudget& budget_;
-  std::map<TeamId, TeamId> transfer_destinations_;
-  std::map<TeamId, TeamLoad> teams_;
+  DiskSpaceTable space_;  // With the running and the planned transfers.
+  TeamLoads teams_;
+  std::optional<double> attainable_mean_weight_;
   Changes changes_;
 };
 

@@ -1,6 +1,7 @@
 #include "roles/distributor/node_health_table.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/storage_opening.h"
 #include "protocol/zone_label.h"
@@ -20,7 +21,7 @@ void NodeHealthTable::update(const std::vector<NodeStatus>& nodes,
   configuration_ = configuration;
   if (!first_update_time_.has_value()) first_update_time_ = now;
   live_addresses_.clear();
-  working_spaces_.clear();
+  disk_space_ = {};
   have_logs_room_ = true;
   for (auto& [id, entry] : nodes_) {
     entry.status.is_alive = false;
@@ -42,19 +43,13 @@ void NodeHealthTable::update(const std::vector<NodeStatus>& nodes,
     if (is_healthy(status.report.node.id)) entry.last_healthy_time = now;
     const StorageProgress progress = status.report.storage.value_or(StorageProgress());
     committed_version_ = std::max(committed_version_, progress.committed_version);
-    WorkingSpace& space = working_spaces_[get_disk_id(status.report)];
-    space.unpersisted_bytes += progress.unpersisted_bytes;
-    space.compaction_bytes = std::max(space.compaction_bytes, progress.compaction_bytes);
-    space.total_compaction_bytes += progress.compaction_bytes;
-    for (const RoleHealth& role : status.report.roles) {
-      space.log_bytes += role.reclaimable_bytes;
-      // A closed log always reports a failure.
-      space.has_open_log |= role.reclaimable_bytes > 0 && !role.failure.has_value();
-    }
-    have_logs_room_ &= space.log_bytes <= status.report.disk_space.available_bytes;
+    disk_space_.add_node(status.report);
+    have_logs_room_ &=
+        std::cmp_less_equal(disk_space_.get_working_space(status.report.node.id).log_bytes,
+                            status.report.disk_space.available_bytes);
   }
   for (auto& [id, entry] : nodes_) {
-    if (entry.status.is_alive && get_growth_bytes(entry.status.report) < 0) {
+    if (entry.status.is_alive && disk_space_.get_growth_bytes(id) < 0) {
       entry.hysteresis_end_time = now + kFullDiskHysteresisDuration;
     }
   }
@@ -84,6 +79,9 @@ Duration NodeHealthTable::get_trim_hold_timeout(NodeId id, bool is_log_space_low
   // A member that only fails to fetch keeps flushing, so its release would free no log space.
   if (find_live_node(id) != nullptr && get_stall(id) == StorageStall::fetch) return Duration::max();
   if (is_log_space_low) return options_.low_space_trim_hold_timeout;
+  // It is not to return, and the deletion of each former copy of its shards would wait for it.
+  if (find_live_node(id) == nullptr && configuration_.is_drained(id))
+    return std::min(options_.failure_timeout, options_.trim_hold_timeout);
   return have_logs_room_ && find_live_node(id) == nullptr ? options_.reboot_trim_hold_timeout
                                                           : options_.trim_hold_timeout;
 }
@@ -94,27 +92,31 @@ bool NodeHealthTable::has_copy(TeamId team, const TeamMember& member) const {
 }
 
 bool NodeHealthTable::has_timed_out(const NodeInfo& node) const {
-  const Maintenance& maintenance = configuration_.maintenance;
-  const bool is_in_maintenance = !maintenance.zone.empty() &&
-                                 is_same_zone_label(node.zone, maintenance.zone) &&
-                                 committed_version_ < maintenance.end_version;
-  return !is_in_maintenance && get_unhealthy_duration(node.id) > options_.failure_timeout;
+  return get_unhealthy_duration(node.id) > options_.failure_timeout;
 }
 
+bool NodeHealthTable::is_in_maintenance(const NodeInfo& node) const {
+  const Maintenance& maintenance = configuration_.maintenance;
+  const auto is_target = [](const std::string& label, const std::string& target) {
+    return !target.empty() && is_same_zone_label(label, target);
+  };
+  return committed_version_ < maintenance.end_version &&
+         (is_target(node.zone, maintenance.zone) ||
+          is_target(node.availability_zone, maintenance.availability_zone));
+}
+
+// Such a member does not survive, so no move and no repair of another member waits for it.
 bool NodeHealthTable::is_awaited(TeamId team, const TeamMember& member) const {
   const NodeInfo& node = member.node;
-  if (node.availability_zone.empty() || !member.is_ready ||
-      get_member_state(team, member) != MemberState::lost || is_superseded(node) ||
+  if (!member.is_ready || !has_timed_out(node) || is_superseded(node) ||
       configuration_.is_drained(node.id)) {
     return false;
   }
-  const Maintenance& maintenance = configuration_.maintenance;
-  return std::ranges::any_of(awaited_availability_zones_,
-                             [&](const std::string& name) {
-                               return is_same_zone_label(name, node.availability_zone);
-                             }) ||
-         (is_same_zone_label(node.availability_zone, maintenance.availability_zone) &&
-          committed_version_ < maintenance.end_version);
+  if (is_in_maintenance(node)) return true;
+  return get_member_state(team, member) == MemberState::lost && !node.availability_zone.empty() &&
+         std::ranges::any_of(awaited_availability_zones_, [&](const std::string& name) {
+           return is_same_zone_label(name, node.availability_zone);
+         });
 }
 
 bool NodeHealthTable::is_superseded(const NodeInfo& node) const {
@@ -222,43 +224,29 @@ int64_t NodeHealthTable::get_reserved_bytes(const NodeReport& report) {
 }
 
 int64_t NodeHealthTable::get_usable_bytes(const NodeReport& report) const {
-  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
-  return static_cast<int64_t>(report.disk_space.available_bytes) - get_reserved_bytes(report) -
-         static_cast<int64_t>(space.unpersisted_bytes + space.compaction_bytes);
-}
-
-int64_t NodeHealthTable::get_growth_bytes(const NodeReport& report) const {
-  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
-  // If the trim never comes, only an open log refuses growth before the reserve is used up.
-  return get_usable_bytes(report) + static_cast<int64_t>(space.has_open_log ? space.log_bytes : 0);
+  return disk_space_.get_usable_bytes(report.node.id);
 }
 
 // The end of running compactions returns their space, which must not end the condition.
 bool NodeHealthTable::is_disk_full(const NodeReport& report, bool was_full) const {
-  if (!was_full) return get_growth_bytes(report) < 0;
-  const bool is_recent = now_ < nodes_.at(report.node.id).hysteresis_end_time;
-  const uint64_t compaction_bytes =
-      is_recent ? working_spaces_.at(get_disk_id(report)).total_compaction_bytes : 0;
-  return get_growth_bytes(report) <
-         get_reserved_bytes(report) / 2 + static_cast<int64_t>(compaction_bytes);
+  const NodeId id = report.node.id;
+  if (!was_full) return disk_space_.get_growth_bytes(id) < 0;
+  const bool is_recent = now_ < nodes_.at(id).hysteresis_end_time;
+  const int64_t compaction_bytes =
+      is_recent ? disk_space_.get_working_space(id).total_compaction_bytes : 0;
+  return disk_space_.get_growth_bytes(id) < get_reserved_bytes(report) / 2 + compaction_bytes;
 }
 
 int64_t NodeHealthTable::get_margin_bytes(const NodeReport& report) {
-  return std::max(get_reserved_bytes(report),
-                  static_cast<int64_t>(report.disk_space.total_bytes / 100));
+  return static_cast<int64_t>(compute_disk_margin(report.disk_space.total_bytes));
 }
 
-// The working space counts a second time, because a running batch or compaction lowers the free
-// space while its bytes are still set aside. That must not make the team full.
 int64_t NodeHealthTable::get_surplus_bytes(const NodeReport& report) const {
-  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
-  return get_growth_bytes(report) - get_margin_bytes(report) -
-         static_cast<int64_t>(space.unpersisted_bytes + space.compaction_bytes);
+  return disk_space_.get_surplus_bytes(report.node.id);
 }
 
 int64_t NodeHealthTable::get_release_bytes(const NodeReport& report) const {
-  const WorkingSpace& space = working_spaces_.at(get_disk_id(report));
-  return get_margin_bytes(report) + static_cast<int64_t>(space.compaction_bytes);
+  return disk_space_.get_release_bytes(report.node.id);
 }
 
 }  // namespace cirrus::distributor

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/disk_space_table.h"
 #include "protocol/controller_messages.h"
 #include "protocol/metadata.h"
 #include "roles/distributor/distributor.h"
@@ -57,8 +58,14 @@ class NodeHealthTable {
   void set_awaited_availability_zones(std::vector<std::string> names) {
     awaited_availability_zones_ = std::move(names);
   }
-  // Whether the member is lost, but expected to return with its availability zone.
+  // Whether the member has timed out, but is expected to return with its availability zone, or at
+  // the end of a maintenance.
   bool is_awaited(TeamId team, const TeamMember& member) const;
+
+  // Whether the node is in the zone or the availability zone of a running maintenance.
+  bool is_in_maintenance(const NodeInfo& node) const;
+  // Whether the reclaimable logs of each disk take less space than remains free on it.
+  bool have_logs_room() const { return have_logs_room_; }
 
   // Whether the node is alive and not suspect, and for how long it has not been.
   bool is_healthy(NodeId id) const;
@@ -99,6 +106,8 @@ class NodeHealthTable {
   // Healthy storage nodes that are in no team and not drained.
   std::vector<const NodeReport*> get_spares(const Metadata& metadata) const;
 
+  const DiskSpaceTable& get_disk_space() const { return disk_space_; }
+
   // The free space above the node's reserve and the working space of the storage nodes on its
   // disk; negative once there is less. Requires: the node is alive.
   int64_t get_usable_bytes(const NodeReport& report) const;
@@ -134,32 +143,14 @@ class NodeHealthTable {
     Instant last_suspect_time = Instant::min();
   };
 
-  // Nodes that share a disk persist their changes together, but take turns to compact.
-  struct WorkingSpace {
-    uint64_t unpersisted_bytes = 0;
-    uint64_t compaction_bytes = 0;
-    uint64_t total_compaction_bytes = 0;
-    uint64_t log_bytes = 0;
-    bool has_open_log = false;
-  };
-  using DiskId = std::pair<std::string, uint64_t>;
-
-  static DiskId get_disk_id(const NodeReport& report) {
-    return {report.node.address.host, report.disk_space.device_id};
-  }
-
   bool has_timed_out(const NodeInfo& node) const;
   // Whether another node runs at the address of the dead `node`.
   bool is_superseded(const NodeInfo& node) const;
 
-  // The usable bytes once the logs on the disk are trimmed. Unlike the free space, it stays the
-  // same while recent writes move from the logs to the engines.
-  int64_t get_growth_bytes(const NodeReport& report) const;
-
   const DistributorOptions& options_;
   std::map<NodeId, Entry> nodes_;
   std::set<Address> live_addresses_;
-  std::map<DiskId, WorkingSpace> working_spaces_;
+  DiskSpaceTable disk_space_;
   ClusterConfiguration configuration_;
   std::vector<std::string> awaited_availability_zones_;
   Version committed_version_ = 0;

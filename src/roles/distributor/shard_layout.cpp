@@ -1,6 +1,7 @@
 #include "roles/distributor/shard_layout.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace cirrus::distributor {
 namespace {
@@ -27,6 +28,7 @@ void PlacedShard::add_neighbor(const PlacedShard& neighbor) {
   range = {std::min(range.begin, neighbor.range.begin), std::max(range.end, neighbor.range.end)};
   load += neighbor.load;
   stored_bytes += neighbor.stored_bytes;
+  file_bytes += neighbor.file_bytes;
 }
 
 ShardLayout::ShardLayout(const Metadata& metadata,
@@ -48,6 +50,8 @@ ShardLayout::ShardLayout(const Metadata& metadata,
       const ShardLoad& measurement = found->second;
       shard.measurement = &measurement;
       shard.stored_bytes = static_cast<double>(measurement.stored_bytes);
+      shard.file_bytes =
+          static_cast<int64_t>(std::ceil(shard.stored_bytes * measurement.file_ratio));
       shard.load += to_load(measurement);
     } else {
       is_fully_measured = false;

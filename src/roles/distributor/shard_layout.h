@@ -29,7 +29,9 @@ struct PlacedShard {
   Shard placement;
   const ShardLoad* measurement = nullptr;
   Load load;
-  double stored_bytes = 0;  // 0 without a measurement.
+  // Both are 0 without a measurement. The second is the disk space, after compression.
+  double stored_bytes = 0;
+  int64_t file_bytes = 0;
 
   // Requires: `neighbor` is adjacent. `measurement` then covers only a part of `range`.
   void add_neighbor(const PlacedShard& neighbor);

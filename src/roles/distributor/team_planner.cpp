@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "cluster/placement_policy.h"
 #include "protocol/zone_label.h"
 
 namespace cirrus::distributor {
 namespace {
 
 using enum MemberState;
+using SparePredicate = std::function<bool(const NodeInfo&)>;
 
 // The fault may be with the sources, and their team must not take every spare.
 constexpr ptrdiff_t kMaxStalledJoinerCount = 2;
@@ -21,15 +21,17 @@ bool is_stalled_joiner(const TeamMember& member, const NodeHealthTable& health_t
          !health_table.get_configuration().is_drained(member.node.id);
 }
 
-// The members that are expected to stay in the team. Those that await their availability zone are
-// at most a minority, because the logs are trimmed only while a majority has copies.
+// The members that are expected to stay in the team. The logs are trimmed only while a majority has
+// copies, so at most a minority is awaited, except in a maintenance while the logs have room.
 std::vector<NodeInfo> list_staying_members(const Team& team, const NodeHealthTable& health_table) {
   std::vector<NodeInfo> nodes;
   size_t awaited_count = 0;
   for (const TeamMember& member : team.members) {
     const MemberState state = health_table.get_member_state(team.id, member);
-    const bool is_awaited = health_table.is_awaited(team.id, member) &&
-                            2 * ++awaited_count < health_table.get_configuration().replica_count;
+    const bool is_awaited =
+        health_table.is_awaited(team.id, member) &&
+        (2 * ++awaited_count < health_table.get_configuration().replica_count ||
+         (health_table.is_in_maintenance(member.node) && health_table.have_logs_room()));
     if (is_awaited || (state != leaving && state != lost)) nodes.push_back(member.node);
   }
   return nodes;
@@ -48,24 +50,6 @@ bool is_settled(const Team& team, const NodeHealthTable& health_table) {
   const size_t replica_count = health_table.get_configuration().replica_count;
   return team.members.size() == replica_count &&
          health_table.count_members(team, {serving}) == replica_count;
-}
-
-// The disk space that a new member needs for its copy.
-int64_t estimate_copy_bytes(const Team& team, const NodeHealthTable& health_table) {
-  uint64_t byte_count = 0;
-  for (const TeamMember& member : team.members) {
-    if (const NodeReport* report = health_table.find_live_node(member.node.id)) {
-      byte_count =
-          std::max(byte_count, report->storage->stored_bytes + report->storage->compaction_bytes);
-    }
-  }
-  return static_cast<int64_t>(byte_count);
-}
-
-bool has_space_for_copy(const NodeReport& report, int64_t byte_count,
-                        const NodeHealthTable& health_table) {
-  return health_table.get_usable_bytes(report) >=
-         byte_count + NodeHealthTable::get_reserved_bytes(report);
 }
 
 // Whether the copies of `source`'s shards stay in as many zones while `transferred_node` rebuilds.
@@ -95,7 +79,8 @@ class TeamPlanner {
         health_table_(health_table),
         next_ids_(next_ids),
         replica_count_(health_table.get_configuration().replica_count),
-        spares_(health_table.get_spares(metadata)) {
+        spares_(health_table.get_spares(metadata)),
+        space_(project_disk_space(metadata, health_table)) {
     // A stranded copy on a spare may be what a team without a source needs for its salvage.
     const auto lacks_source = [&](const auto& entry) {
       return health_table.count_sources(entry.second) == 0;
@@ -169,6 +154,15 @@ class TeamPlanner {
       if (best == nullptr) break;
       kept_nodes.push_back(best->node);
     }
+    // A joiner may lower the skew in place of the older member of its own zone.
+    for (const TeamMember& member : team.members) {
+      if (health_table_.get_member_state(team.id, member) != serving || lacks_space(team, member) ||
+          !is_zone_used(kept_nodes, member.node)) {
+        continue;
+      }
+      if (const NodeInfo* replaced = find_member_to_replace(kept_nodes, member.node))
+        kept_nodes[replaced - kept_nodes.data()] = member.node;
+    }
     return kept_nodes;
   }
 
@@ -228,13 +222,37 @@ class TeamPlanner {
       }
     }
     while (list_zones(nodes).size() < replica_count_) {
-      const NodeReport* spare = take_spare(nodes, estimate_copy_bytes(team, health_table_));
+      const NodeReport* spare = take_replacement(team, nodes, TransferPurpose::repair);
+      const bool lacks_copy =
+          get_staying_zones(team, health_table_).size() < replica_count_ &&
+          health_table_.count_members(team, {serving, copying, leaving}) < replica_count_;
+      if (spare == nullptr && lacks_copy) {
+        const std::vector<NodeInfo> members = list_nodes(team.members);
+        spare = take_spare(nodes, [&](const NodeInfo& node) {
+          return !is_zone_used(nodes, node) && space_.can_match_members(node, members);
+        });
+      }
       if (spare == nullptr) return;
       if (is_at_joiner_limit()) team.members.erase(std::ranges::find_if(team.members, is_stalled));
       CIRRUS_PROBE("a spare joins a team");
       nodes.push_back(spare->node);
-      team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
+      add_joiner(team, *spare);
     }
+  }
+
+  // Takes a spare that may join the `staying_nodes` of `team`.
+  const NodeReport* take_replacement(const Team& team, NodeSpan staying_nodes,
+                                     TransferPurpose purpose) {
+    const std::vector<NodeInfo> members = list_nodes(team.members);
+    return take_spare(staying_nodes, [&](const NodeInfo& node) {
+      return !is_zone_used(staying_nodes, node) && space_.can_hold_copy(node, members, purpose);
+    });
+  }
+
+  void add_joiner(Team& team, const NodeReport& spare) {
+    space_.add_incoming_bytes(
+        {&spare.node, 1}, health_table_.get_disk_space().get_copy_bytes(list_nodes(team.members)));
+    team.members.push_back({.node = spare.node, .boot_id = spare.boot_id});
   }
 
   // Starts to replace one member that keeps a tenant restricted, if a spare would end that.
@@ -242,14 +260,10 @@ class TeamPlanner {
     const auto member =
         std::ranges::find_if(team.members, [&](const auto& m) { return lacks_space(team, m); });
     if (member == team.members.end() || !is_settled(team, health_table_)) return;
-    const NodeReport& report = *health_table_.find_live_node(member->node.id);
     std::vector<NodeInfo> nodes = list_staying_members(team, health_table_);
     remove_zone(member->node.zone, nodes);
-    const int64_t needed_bytes = static_cast<int64_t>(report.storage->stored_bytes) +
-                                 3 * health_table_.get_release_bytes(report);
-    if (const NodeReport* spare = take_spare(nodes, needed_bytes)) {
-      team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
-    }
+    if (const NodeReport* spare = take_replacement(team, nodes, TransferPurpose::improvement))
+      add_joiner(team, *spare);
   }
 
   // Starts to replace one member if a spare would lower the team's skew. A spare that would itself
@@ -257,16 +271,12 @@ class TeamPlanner {
   void add_spreading_member(Team& team) {
     const std::vector<NodeInfo> nodes = list_nodes(team.members);
     if (compute_skew(nodes) == 0 || !is_settled(team, health_table_)) return;
-    const int64_t byte_count = estimate_copy_bytes(team, health_table_);
-    const auto is_suitable = [&](const NodeReport& spare) {
-      return find_member_to_replace(nodes, spare.node) != nullptr &&
-             !health_table_.was_recently_suspect(spare.node.id) &&
-             has_space_for_copy(spare, byte_count + 3 * health_table_.get_release_bytes(spare),
-                                health_table_);
+    const auto is_suitable = [&](const NodeInfo& node) {
+      return can_spread_team(space_, nodes, node) && !health_table_.was_recently_suspect(node.id);
     };
-    if (const NodeReport* spare = take_spare(nodes, byte_count, false, is_suitable)) {
+    if (const NodeReport* spare = take_spare(nodes, is_suitable)) {
       CIRRUS_PROBE("a spare joins a team from another availability zone");
-      team.members.push_back({.node = spare->node, .boot_id = spare->boot_id});
+      add_joiner(team, *spare);
     }
   }
 
@@ -298,12 +308,12 @@ class TeamPlanner {
     return partner_zones;
   }
 
-  // Takes a spare that may join `members`, has room for `byte_count`, and spreads them best. Then
+  // Takes the spare that satisfies `is_suitable` and spreads `members` best. Then
   // it prefers one that other incomplete teams cannot use. It also avoids a second team on the same
   // two machines: after the loss of one, the survivor on the other could not repair that team. A
   // spare that has stalled comes last, unless a new team would then leave other nodes unused.
-  const NodeReport* take_spare(NodeSpan members, int64_t byte_count, bool is_team_new = false,
-                               const std::function<bool(const NodeReport&)>& is_suitable = {}) {
+  const NodeReport* take_spare(NodeSpan members, const SparePredicate& is_suitable,
+                               bool is_team_new = false) {
     const ZoneSet used_zones = list_zones(members);
     ZoneMap<size_t> zone_sizes;
     ZoneMap<size_t> availability_zone_sizes;
@@ -328,9 +338,7 @@ class TeamPlanner {
     };
     const NodeReport* best = nullptr;
     for (const NodeReport* spare : spares_) {
-      const bool has_room = has_space_for_copy(*spare, byte_count, health_table_);
-      if (!has_room || is_zone_used(members, spare->node)) continue;
-      if (is_suitable && !is_suitable(*spare)) continue;
+      if (!is_suitable(spare->node)) continue;
       if (best == nullptr || get_rank(spare) > get_rank(best)) {
         best = spare;
       }
@@ -360,11 +368,12 @@ class TeamPlanner {
       const size_t limit =
           is_new_cluster && new_teams.empty() ? replica_count_ : compute_new_team_limit();
       std::vector<NodeInfo> nodes;
-      const auto is_within_limit = [&](const NodeReport& spare) {
-        return count_colocated_members(nodes, spare.node) < limit;
+      const auto is_suitable = [&](const NodeInfo& node) {
+        return !is_zone_used(nodes, node) && count_colocated_members(nodes, node) < limit &&
+               space_.has_room({&node, 1}, 0, TransferPurpose::repair);
       };
       while (nodes.size() < replica_count_) {
-        const NodeReport* spare = take_spare(nodes, 0, true, is_within_limit);
+        const NodeReport* spare = take_spare(nodes, is_suitable, /*is_team_new=*/true);
         if (spare == nullptr) break;
         nodes.push_back(spare->node);
         team.members.push_back({.node = spare->node, .is_ready = true, .boot_id = spare->boot_id});
@@ -395,6 +404,7 @@ class TeamPlanner {
   NextIds next_ids_;
   size_t replica_count_;
   std::vector<const NodeReport*> spares_;
+  DiskSpaceTable space_;
   std::vector<ZoneSet> zones_by_team_;
   std::multiset<std::string, ZoneLabelOrder> incomplete_team_zones_;
   Changes changes_;
@@ -405,6 +415,20 @@ class TeamPlanner {
 Changes plan_team_changes(const Metadata& metadata, const NodeHealthTable& health_table,
                           NextIds next_ids, Random& random) {
   return TeamPlanner(metadata, health_table, next_ids, random).plan();
+}
+
+DiskSpaceTable project_disk_space(const Metadata& metadata, const NodeHealthTable& health_table) {
+  DiskSpaceTable space = health_table.get_disk_space();
+  for (const auto& [id, team] : metadata.get_teams()) {
+    for (const TeamMember& member : team.members) {
+      if (member.is_ready) continue;
+      const int64_t missing_bytes =
+          health_table.get_disk_space().get_copy_bytes(list_nodes(team.members)) -
+          health_table.get_disk_space().get_copy_bytes({&member.node, 1});
+      space.add_incoming_bytes({&member.node, 1}, missing_bytes);
+    }
+  }
+  return space;
 }
 
 std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata,
@@ -453,28 +477,26 @@ std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeHealthTa
   return has_complete_team ? teams : std::set<TeamId>();
 }
 
-TeamId find_team_to_dissolve(const Metadata& metadata, const NodeHealthTable& health_table) {
+std::vector<Dissolution> find_dissolutions(const Metadata& metadata,
+                                           const NodeHealthTable& health_table) {
   TeamNodes teams;
-  std::vector<TeamId> skewed_teams;
+  bool has_skewed_team = false;
   for (const auto& [id, team] : metadata.get_teams()) {
-    if (!is_settled(team, health_table)) return kNoTeam;
+    if (!is_settled(team, health_table)) return {};
     teams[id] = list_nodes(team.members);
-    if (compute_skew(teams[id]) > 0) skewed_teams.push_back(id);
+    has_skewed_team |= compute_skew(teams[id]) > 0;
   }
-  if (skewed_teams.empty()) return kNoTeam;
+  if (!has_skewed_team) return {};
+  const DiskSpaceTable& space = health_table.get_disk_space();
   std::vector<NodeInfo> spares;
-  for (const NodeReport* spare : health_table.get_spares(metadata)) spares.push_back(spare->node);
-  const DonorSearch search(teams, spares, health_table.get_configuration().replica_count);
-  std::pair<size_t, TeamId> best_donor{0, kNoTeam};
-  for (const TeamId id : skewed_teams) {
-    for (const NodeInfo& spare : spares) {
-      if (find_member_to_replace(teams.at(id), spare) != nullptr) return kNoTeam;
-    }
-    for (const TeamId donor : search.list_donors(id)) {
-      best_donor = std::max(best_donor, {compute_skew(teams.at(donor)), donor});
+  for (const NodeReport* spare : health_table.get_spares(metadata)) {
+    spares.push_back(spare->node);
+    for (const auto& [id, members] : teams) {
+      if (can_spread_team(space, members, spare->node)) return {};
     }
   }
-  return best_donor.second;
+  return list_dissolutions(
+      teams, DonorSearch(teams, spares, health_table.get_configuration().replica_count), space);
 }
 
 std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata) {
@@ -489,12 +511,12 @@ std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata) {
 Changes plan_member_transfer(Team source, Team destination, const NodeHealthTable& health_table) {
   if (source.members.size() < 2) return {};
   const ZoneSet zones = get_staying_zones(destination, health_table);
-  const int64_t byte_count = estimate_copy_bytes(destination, health_table);
+  const std::vector<NodeInfo> receivers = list_nodes(destination.members);
   const auto member = std::ranges::find_if(source.members, [&](const TeamMember& candidate) {
     return health_table.get_member_state(source.id, candidate) == serving &&
            !zones.contains(candidate.node.zone) &&
-           has_space_for_copy(*health_table.find_live_node(candidate.node.id), byte_count,
-                              health_table) &&
+           health_table.get_disk_space().can_hold_copy(candidate.node, receivers,
+                                                       TransferPurpose::repair) &&
            keeps_zone_count(source, candidate.node.id, destination, health_table);
   });
   if (member == source.members.end()) return {};

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/spread_transfers.h"
 #include "roles/distributor/metadata_editor.h"
 #include "roles/distributor/node_health_table.h"
 
@@ -21,18 +22,21 @@ struct NextIds {
 Changes plan_team_changes(const Metadata& metadata, const NodeHealthTable& health_table,
                           NextIds next_ids, Random& random);
 
+// Returns the disk space that remains once all joiners have their copies.
+DiskSpaceTable project_disk_space(const Metadata& metadata, const NodeHealthTable& health_table);
+
 // Returns the teams that lack a member which no spare replaces, and whose shards must therefore
 // move. It never returns all teams: the nodes of the emptied ones then repair the others.
 std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata,
                                         const NodeHealthTable& health_table);
 
-// Returns the teams that await a member with its availability zone, unless no team is complete.
-// They receive no shards.
+// Returns the teams that await a member, unless no team is complete. They receive no shards.
 std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeHealthTable& health_table);
 
-// Returns a team whose members, as spares, would lower the skew of another, or kNoTeam. That is the
-// last resort: every team is replicated, and no spare would lower any skew.
-TeamId find_team_to_dissolve(const Metadata& metadata, const NodeHealthTable& health_table);
+// Returns the teams whose members, as spares, would lower the skew of another, the best first. That
+// is the last resort: every team is replicated, and no spare would lower any skew.
+std::vector<Dissolution> find_dissolutions(const Metadata& metadata,
+                                           const NodeHealthTable& health_table);
 
 // Maps each owner of moving shards to the one of their destinations that may receive its member.
 std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata);

@@ -28,6 +28,8 @@ using conversion::EnginePair;
 // | with state    | absent        | Corrupt                                        |
 // | with state    | with state    | Half-converted                                 |
 // | with state    | without state | Native; the files of RocksDB are to be removed |
+//
+// A scan for readable rows also accepts states that damage has made unreadable or outdated.
 class DirectoryOpener {
  public:
   DirectoryOpener(const EngineOpeners& openers, bool should_convert, FileSystem& file_system,
@@ -58,7 +60,7 @@ class DirectoryOpener {
     CIRRUS_RETURN_IF_ERROR(engine);
     const Result<std::optional<ConversionState>> state = conversion::read_state(**engine);
     // A scan for readable rows needs no private key.
-    if (options_.omitted_ranges != nullptr && !has_source_files && !state.is_ok()) return *engine;
+    if (is_scan() && !has_source_files && !state.is_ok()) return *engine;
     CIRRUS_RETURN_IF_ERROR(state);
     if (state->has_value()) return make_damage_error("lacks the RocksDB part of its rows");
     return has_source_files ? wrap_converted_engine(*engine) : *engine;
@@ -68,6 +70,12 @@ class DirectoryOpener {
     const Result<std::shared_ptr<Engine>> source = openers_.rocksdb(file_system_, options_);
     CIRRUS_RETURN_IF_ERROR(source);
     const Result<std::optional<ConversionState>> state = conversion::read_state(**source);
+    if (is_scan() && (!state.is_ok() || may_have_omitted_state())) {
+      const Result<std::shared_ptr<Engine>> target =
+          has_target ? openers_.native(file_system_, options_) : std::shared_ptr<Engine>();
+      return combine_without_states(*source, target.is_ok() ? *target : nullptr,
+                                    state.is_ok() ? *state : std::nullopt);
+    }
     CIRRUS_RETURN_IF_ERROR(state);
     if (state->has_value()) return open_both_engines(*source, **state);
     if (has_target && (!has_start_marker || has_native_rows()))
@@ -93,9 +101,16 @@ class DirectoryOpener {
   Result<std::shared_ptr<Engine>> open_both_engines(const std::shared_ptr<Engine>& source,
                                                     const ConversionState& state) {
     options_.create_if_missing = false;
+    options_.pending_load_bytes = source->estimate_bytes({state.boundary, Bytes(kEngineKeyEnd)});
     const Result<std::shared_ptr<Engine>> target = openers_.native(file_system_, options_);
     CIRRUS_RETURN_IF_ERROR(target);
     const Result<std::optional<ConversionState>> target_state = conversion::read_state(**target);
+    const bool do_states_match = target_state.is_ok() && target_state->has_value() &&
+                                 (*target_state)->batch_number == state.batch_number;
+    if (is_scan() && !do_states_match &&
+        (!target_state.is_ok() || !options_.omitted_ranges->empty())) {
+      return combine_without_states(source, *target, state);
+    }
     CIRRUS_RETURN_IF_ERROR(target_state);
     if (!target_state->has_value()) return wrap_converted_engine(*target);
     CIRRUS_PROBE("storage opens a half-converted copy");
@@ -108,6 +123,30 @@ class DirectoryOpener {
                                            state.batch_number, target_number));
     }
     return wrap_engines({source, *target, state.boundary}, state);
+  }
+
+  bool is_scan() const { return options_.omitted_ranges != nullptr; }
+
+  bool may_have_omitted_state() const {
+    return std::ranges::any_of(*options_.omitted_ranges, [](const KeyRange& range) {
+      return range.contains(conversion::kStateKey);
+    });
+  }
+
+  // The boundary follows the last row of `target`, which may be null. That row may belong to an
+  // uncommitted step, and either engine may lack a batch, so every key counts as omitted.
+  std::shared_ptr<Engine> combine_without_states(
+      std::shared_ptr<Engine> source, std::shared_ptr<Engine> target,
+      const std::optional<ConversionState>& source_state) const {
+    options_.omitted_ranges->push_back({{}, Bytes(kEngineKeyEnd)});
+    if (target == nullptr) return source;
+    ConversionState state = source_state.value_or(ConversionState());
+    static_cast<void>(target->scan({}, conversion::kStateKey, true, ReadMode::blocking,
+                                   [&state](BytesView key, BytesView /*value*/) {
+                                     state.boundary = std::max(state.boundary, get_key_after(key));
+                                     return false;
+                                   }));
+    return wrap_engines({std::move(source), std::move(target), state.boundary}, state);
   }
 
   std::shared_ptr<Engine> wrap_converted_engine(std::shared_ptr<Engine> engine) const {

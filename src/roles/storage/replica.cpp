@@ -5,7 +5,7 @@ namespace cirrus::storage {
 Replica::Replica(const RoleContext& context, const StorageOptions& options,
                  const StoredReplica& stored, FormerCopyService& former_copies)
     : state_(context, options, stored),
-      persister_(state_, scrubber_, stored.stored_bytes),
+      persister_(state_, scrubber_, stored),
       tasks_(context.runtime.get_scheduler()),
       service_(std::in_place, context.transport, context.node.id) {
   read_service_.add_handlers(*service_);
@@ -77,8 +77,6 @@ StorageProgress Replica::get_progress() const {
   // A full read window is no backlog, because the node can shrink it at any time.
   const uint64_t window_bytes = state_.rows.get_window_bytes();
   const uint64_t max_window_bytes = state_.memory.get_budget().get_max_window_bytes();
-  const uint64_t max_compaction_bytes =
-      kCompactionBatchCount * MemoryBudget(state_.options.memory_bytes).get_batch_bytes();
   return {.team = state_.team,
           .has_complete_copy =
               !state_.termination.is_stranded() && state_.shards.is_owned_data_recoverable(),
@@ -89,11 +87,11 @@ StorageProgress Replica::get_progress() const {
           .stored_bytes = persister_.get_stored_bytes(),
           .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes),
           .unpersisted_bytes = state_.rows.get_unpersisted_bytes() + applier_.get_recent_bytes(),
-          .compaction_bytes = std::min(persister_.get_stored_bytes(), max_compaction_bytes),
           .timeline = get_committed_point().timeline,
           .fetch_stall = fetcher_.get_stall(),
           .unconverted_bytes = converter_.get_unconverted_bytes(),
-          .is_converting = converter_.is_converting()};
+          .is_converting = converter_.is_converting(),
+          .file_bytes = persister_.get_file_bytes()};
 }
 
 std::vector<Metric> Replica::get_metrics() const {

@@ -7,6 +7,7 @@
 #include "roles/storage/lifecycle/metadata_gate.h"
 #include "roles/storage/lifecycle/replica_builder.h"
 #include "roles/storage/lifecycle/row_continuation.h"
+#include "roles/storage/memory_budget.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {
@@ -50,7 +51,14 @@ class StorageNode final : public StorageRole {
   }
 
   std::vector<Metric> get_metrics() const override { return host_.get_metrics(); }
-  StorageProgress get_progress() const override { return host_.get_progress(); }
+  StorageProgress get_progress() const override {
+    StorageProgress progress = host_.get_progress();
+    progress.max_compaction_bytes =
+        kCompactionBatchCount * MemoryBudget(options_.memory_bytes).get_batch_bytes();
+    progress.compaction_bytes =
+        std::min(progress.file_bytes.value_or(0), progress.max_compaction_bytes);
+    return progress;
+  }
   Task<> persist_before_exit() override { return host_.persist_before_exit(); }
 
  private:

@@ -28,13 +28,22 @@ bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size)
          page_counts[0] <= (offset + size - 1) / page_bytes - offset / page_bytes;
 }
 
+// The kernel assigns the lowest free descriptor.
+bool may_keep_open(const FileDescriptor& file) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return file.is_valid() && static_cast<rlim_t>(file.get()) < limit.rlim_cur / 2;
+}
+
+FileDescriptor open_for_reading(const std::string& path) {
+  return FileDescriptor(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+}
+
 std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path) {
   FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT)));
   // Only the owner of a file may skip the check of its access time in each read.
   fcntl(file.get(), F_SETFL, O_DIRECT | O_NOATIME);
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  if (!file.is_valid() || static_cast<rlim_t>(file.get()) >= limit.rlim_cur / 2) return nullptr;
+  if (!may_keep_open(file)) return nullptr;
   return std::make_shared<FileDescriptor>(std::move(file));
 }
 

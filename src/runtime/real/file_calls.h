@@ -17,8 +17,13 @@ Error make_file_error(std::string_view operation, const std::string& path,
 // transfer them twice. cachestat() starts no I/O. Where it is unavailable, this returns false.
 bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size);
 
-// Returns null if the file system refuses O_DIRECT, or half of the process's descriptors are in
-// use.
+// Whether a table may keep `file` open: fewer than half of the process's descriptors were in use at
+// its opening. Any further table opens its file for each read, so no size exhausts the descriptors.
+bool may_keep_open(const FileDescriptor& file);
+
+FileDescriptor open_for_reading(const std::string& path);
+
+// Returns null if the file system refuses O_DIRECT, or unless may_keep_open() holds.
 std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path);
 
 size_t find_direct_alignment(const FileDescriptor& file);

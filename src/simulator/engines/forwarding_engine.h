@@ -34,6 +34,10 @@ class ForwardingEngine : public Engine {
   uint64_t estimate_live_bytes(const KeyRange& range, size_t block_count) override {
     return engine_->estimate_live_bytes(range, block_count);
   }
+  uint64_t count_file_bytes() override { return engine_->count_file_bytes(); }
+  double estimate_file_ratio(const KeyRange& range) override {
+    return engine_->estimate_file_ratio(range);
+  }
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
     return engine_->find_split_keys(range, part_count);
   }

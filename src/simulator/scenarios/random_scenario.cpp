@@ -340,6 +340,7 @@ RunResult run_random_scenario(const RunRequest& request) {
   const bool is_unconstrained = request.fault_level == FaultLevel::all &&
                                 request.script_name.empty() && request.workload_names.empty();
   if (is_unconstrained && request.seed % 50 == 25) return run_recreation_scenario(request);
+  if (is_unconstrained && request.seed % 50 == 33) return run_uneven_disks_scenario(request);
   if (is_unconstrained && request.seed % 10 == 0) return run_disaster_scenario(request);
   if (is_unconstrained && request.seed % 20 == 15) return run_lost_disks_scenario(request);
   if (is_unconstrained && request.seed % 20 == 7) return run_restore_scenario(request);

@@ -49,6 +49,10 @@ RunResult run_restore_scenario(const RunRequest& request);
 // Wipes a cluster and creates it again under running clients, which must fail without an effect.
 RunResult run_recreation_scenario(const RunRequest& request);
 
+// Stops, drains and adds storage nodes with uneven disks and partly compressible rows, and checks
+// that the cluster fills no team and stops moving data. It takes one seed in 50.
+RunResult run_uneven_disks_scenario(const RunRequest& request);
+
 // 300 storage nodes and 2,000 clients at 250,000 transactions/s for 30 s, under the CPU cost model,
 // through the loss of a log, lagging storage nodes and the replacement of a machine.
 RunResult run_fleet_scenario(const RunRequest& request);

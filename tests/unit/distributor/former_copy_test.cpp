@@ -19,6 +19,8 @@ class QuarantinedLastCopy : public ForcedRecovery {
   }
 
   void transfer_holder() {
+    // This runs the world, which must not let `holder` obtain a confirmation before the crashes.
+    storage_nodes = cluster->find_roles(RoleKind::storage);
     const Metadata metadata = get_metadata();
     former_team = get_owner("default");
     Team source = *metadata.find_team(former_team);
@@ -45,7 +47,7 @@ class QuarantinedLastCopy : public ForcedRecovery {
   }
 
   void crash_other_nodes() {
-    for (Process* node : cluster->find_roles(RoleKind::storage)) {
+    for (Process* node : storage_nodes) {
       if (node != holder && node->is_running()) node->crash();
     }
     run_for(10s);
@@ -73,6 +75,7 @@ class QuarantinedLastCopy : public ForcedRecovery {
 
   TeamId former_team = kNoTeam;
   Process* holder = nullptr;
+  ProcessList storage_nodes;
   ProcessList teammates;
   bool has_copy_arrived = false;
 };

@@ -1,7 +1,5 @@
 // The last copy of a team lacks one table, or that table's directory.
 
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
 #include "roles/storage/engine_selection.h"
@@ -82,13 +80,14 @@ class LostTable : public ForcedRecovery, public testing::WithParamInterface<Tabl
     ASSERT_EQ(describe(cluster->wait_until_fully_replicated(180s)), "ok");
   }
 
-  void lose_each_table(size_t storage_count, bool loses_logs) {
-    start_with_rows(storage_count);
+  void lose_each_table(size_t storage_count, bool loses_logs,
+                       EngineKind engine_kind = EngineKind::native) {
+    start_with_rows(storage_count, engine_kind);
     const size_t table_count = list_tables().size();
-    ASSERT_GT(table_count, 3);
+    ASSERT_GT(table_count, engine_kind == EngineKind::native ? 3 : 1);
     for (size_t index = 0; index < table_count; ++index) {
       SCOPED_TRACE(index);
-      start_with_rows(storage_count);
+      start_with_rows(storage_count, engine_kind);
       std::vector<Bytes> other_tenants = names;
       std::erase_if(other_tenants,
                     [this](const Bytes& name) { return get_owner(name) == get_owner("default"); });
@@ -123,19 +122,10 @@ TEST_P(LostTable, IntactMemberThatReturnsBeforeTheAcceptanceLosesNoRow) {
   EXPECT_TRUE(find_missing_rows().empty());
 }
 
-using LostTableKnownIssue = LostTable;
-
-// The copy should supply the rows of its other tables.
-TEST_P(LostTableKnownIssue, RocksDbCopyWithoutOneTableSuppliesNoRow) {
-  start_with_rows(3, EngineKind::rocksdb);
-  const std::set<size_t> table_rows = damage_table(list_tables().front());
-  ASSERT_LT(table_rows.size(), kRowCount);
-  ASSERT_NO_FATAL_FAILURE(recover_from_last_copy(/*loses_logs=*/false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(find_missing_rows().size(), table_rows.size()),
-                          "find_missing_rows");
+TEST_P(LostTable, EachTableOfRocksDbCostsOnlyItsOwnRows) {
+  lose_each_table(3, /*loses_logs=*/false, EngineKind::rocksdb);
 }
 
-INSTANTIATE_TEST_SUITE_P(Damages, LostTableKnownIssue, testing::Values(TableDamage::missing_file));
 INSTANTIATE_TEST_SUITE_P(Damages, LostTable,
                          testing::Values(TableDamage::missing_file,
                                          TableDamage::damaged_directory));

@@ -220,6 +220,17 @@ TEST_F(LabelledCluster, UnevenAvailabilityZonesCostTeamsOnlyWhileOneHoldsAWholeT
   expect_no_further_changes();
 }
 
+TEST_F(LabelledCluster, SpreadsTeamsWhoseZoneNamesRepeatInEachAvailabilityZone) {
+  for (int team = 0; team < 3; ++team) {
+    for (const char* zone : {"rack0", "rack1", "rack2"}) add_node(zone);
+    run_rounds(3);
+  }
+  label_machines("abc");
+  run_rounds(200);
+  EXPECT_EQ(count_teams_with_skew(0), 3);
+  expect_no_further_changes();
+}
+
 TEST_F(LabelledCluster, DissolvesNoTeamWhoseDataWouldFillTheOthers) {
   for (uint64_t index = 0; index < 1000; ++index) {
     rows[make_absolute_key(tenant, encode_big_endian(index))].byte_count = 100 * kMebibyte;

@@ -49,6 +49,16 @@ TEST_F(ShardMoves, AppliesConcurrentAtomicOperationsOnce) {
   EXPECT_EQ(nodes_[0].role->get_progress().stored_bytes, 0);
 }
 
+TEST_F(ShardMoves, DestinationOfACancelledMoveDeletesItsRowsWhileAnOwnerIsDown) {
+  wait_until_durable(2, begin_move());
+  ASSERT_GT(nodes_[2].role->get_progress().stored_bytes, 0);
+  nodes_[1].process->crash();
+  log_.append_delta({AssignShard{range_, {kTeam}}});
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_EQ(nodes_[2].role->get_progress().stored_bytes, 0);
+  EXPECT_EQ(scan(0), "a=0 b=0 c=0");
+}
+
 TEST_F(ShardMoves, OvertakesAppendsThatAreFasterThanItsPages) {
   begin_move();
   for (int index = 0; index < 2000; ++index) {

@@ -139,6 +139,19 @@ class ConvertingEngine final : public Engine {
     return byte_count;
   }
 
+  uint64_t count_file_bytes() override {
+    uint64_t byte_count = 0;
+    for (const auto& engine : list_engines()) byte_count += engine->count_file_bytes();
+    return byte_count;
+  }
+
+  double estimate_file_ratio(const KeyRange& range) override {
+    double ratio = 0;
+    for (const auto& [engine, part] : split_range(range))
+      ratio = std::max(ratio, engine->estimate_file_ratio(part));
+    return ratio == 0 ? 1 : ratio;
+  }
+
   // Each engine divides its part of the range in proportion to its bytes.
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
     const std::vector<EnginePair::Part> parts = split_range(range);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/probe.h"
+#include "cluster/disk_space_table.h"
 #include "roles/storage/conversion/row_copy.h"
 #include "runtime/disk_space.h"
 
@@ -205,15 +206,17 @@ Result<uint64_t> SplitStore::run_conversion_step(uint64_t max_bytes) {
   return byte_count;
 }
 
-// The conversion leaves the reserve and the space of one compaction free, so that it never makes
-// the cluster refuse a write.
+// The conversion and its temporary growth stay outside the margin in which the distributor
+// restricts tenants. That margin begins two compactions before the last usable space.
 Status SplitStore::check_conversion_space() const {
   const Result<DiskSpace> space = file_system_.get_space();
   if (!space.is_ok()) return Error{kConversionDeferred, space.get_error().message};
-  const uint64_t required_bytes =
-      compute_disk_reserve(space->total_bytes) +
-      std::min<uint64_t>(unconverted_bytes_,
-                         (kCompactionBatchCount + 2) * options_.write_buffer_bytes);
+  const uint64_t file_bytes = count_table_bytes(file_system_, options_.directory);
+  const uint64_t batch_bytes = options_.write_buffer_bytes;
+  const uint64_t required_bytes = compute_disk_reserve(space->total_bytes) +
+                                  compute_disk_margin(space->total_bytes) +
+                                  2 * std::min(file_bytes, kCompactionBatchCount * batch_bytes) +
+                                  std::min(file_bytes, batch_bytes);
   if (space->available_bytes >= required_bytes) return {};
   return make_error(ErrorCode::disk_full, "the conversion needs {} MiB of free disk space",
                     required_bytes / kMebibyte + 1);
@@ -224,6 +227,7 @@ Status SplitStore::start_conversion() {
   CIRRUS_RETURN_IF_ERROR(prepare_target_files(file_system_, options_.directory));
   EngineOptions options = options_;
   options.create_if_missing = true;
+  options.pending_load_bytes = unconverted_bytes_;
   const Result<std::shared_ptr<Engine>> target = open_target_(file_system_, options);
   CIRRUS_RETURN_IF_ERROR(target);
   const std::shared_ptr<Engine> source = get_engines()->source;

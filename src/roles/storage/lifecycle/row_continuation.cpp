@@ -140,8 +140,12 @@ class RowContinuation {
     add_shard_map(batch, shards_);
     auto job = context_.runtime.get_disk().run(
         DiskLane::storage_write,
-        [engine = engine_, batch = std::make_shared<EngineBatch>(std::move(batch))] {
-          return write_batch(*engine, *batch);
+        [engine = engine_, batch = std::make_shared<EngineBatch>(std::move(batch))]() -> Status {
+          CIRRUS_RETURN_IF_ERROR(write_batch(*engine, *batch));
+          // A batch may compact, and a closed copy has no EngineMaintenance.
+          Result<bool> has_deleted = true;
+          while (has_deleted.is_ok() && *has_deleted) has_deleted = engine->delete_obsolete_file();
+          return has_deleted.has_error(ErrorCode::disk_full) ? Status() : has_deleted.to_status();
         });
     const Status status = co_await job;
     CIRRUS_CO_RETURN_IF_ERROR(status);

@@ -111,6 +111,17 @@ class NativeEngine final : public Engine {
     return stored.estimate_live_bytes(kSampledRowsPerBlock * block_count);
   }
 
+  uint64_t count_file_bytes() override {
+    uint64_t byte_count = 0;
+    for (const std::shared_ptr<const Table>& table : store_.get_current()->list_tables())
+      byte_count += table->get_record().get_file_bytes();
+    return byte_count;
+  }
+
+  double estimate_file_ratio(const KeyRange& range) override {
+    return estimate_section_file_ratio(store_.get_current()->get_runs(), {range.begin, range.end});
+  }
+
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
     const StoredRange stored(store_.get_current(), range);
     return stored.get_row_bytes() <= kMaxScannedBytes * part_count

@@ -97,6 +97,11 @@ size_t TableStore::get_index_bytes() const {
                   kMaxIndexCacheFactor * options_.block_cache_bytes);
 }
 
+Layout TableStore::get_layout(const RunSet& runs) const {
+  const Result<DiskSpace> space = get_file_system().get_space();
+  return {options_, runs.get_weight(), space.is_ok() ? space->available_bytes : 0};
+}
+
 Status TableStore::confirm_state() {
   if (is_writable_) return {};
   const std::scoped_lock lock(change_mutex_);
@@ -194,9 +199,12 @@ Result<bool> TableStore::delete_obsolete_file() {
   const bool is_paced = obsolete_tables_.size() < kMaxPacedTableCount;
   lock.unlock();
   obsolete.table.reset();
-  CIRRUS_RETURN_IF_ERROR(
-      context_.environment->remove_table(context_.get_table_path(obsolete.number), is_paced));
-  return true;
+  const Status status =
+      context_.environment->remove_table(context_.get_table_path(obsolete.number), is_paced);
+  if (status.is_ok()) return true;
+  lock.lock();
+  obsolete_tables_.push_back(std::move(obsolete));
+  return status.get_error();
 }
 
 Status TableStore::create_checkpoint(const std::string& directory) {

@@ -20,8 +20,10 @@ class TableStore {
 
   TableContext& get_context() { return context_; }
   std::shared_ptr<const RunSet> get_current() const;
-  Layout get_layout(const RunSet& runs) const { return {options_, runs.get_weight()}; }
   size_t get_index_bytes() const;
+
+  // It measures the free disk space.
+  Layout get_layout(const RunSet& runs) const;
 
   // Permits changes and removals of files; see Engine::write().
   Status confirm_state();

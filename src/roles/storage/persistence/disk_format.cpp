@@ -241,8 +241,12 @@ Result<StoredReplica> load_replica(std::shared_ptr<Engine> engine, TeamId team) 
   auto shards = read_private_value<StoredShardMap>(*engine, get_shard_map_key(), "shard map");
   CIRRUS_RETURN_IF_ERROR(shards);
 
-  StoredReplica replica{
-      engine, *marker, std::move(shards->records), {}, estimate_stored_bytes(*engine)};
+  StoredReplica replica{engine,
+                        *marker,
+                        std::move(shards->records),
+                        {},
+                        estimate_stored_bytes(*engine),
+                        engine->count_file_bytes()};
   const KeyRange keys = get_tenant_keys();
   CIRRUS_RETURN_IF_ERROR(engine->scan(
       keys.begin, keys.end, false, ReadMode::blocking, [&](BytesView key, BytesView /*value*/) {

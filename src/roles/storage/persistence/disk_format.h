@@ -61,6 +61,7 @@ struct StoredReplica {
   std::vector<ShardRecord> shards;
   std::vector<TenantId> tenants;
   uint64_t stored_bytes = 0;
+  uint64_t file_bytes = 0;
 };
 
 std::string get_engine_directory(uint64_t engine_id);

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -88,7 +89,8 @@ class Engine {
   virtual RangeLoader& get_range_loader(size_t index) = 0;
 
   // The background work, which may take minutes. The caller repeats each of the two on a thread of
-  // its own. They return whether they have done something, so that more may remain.
+  // its own. They return whether they have done something, so that more may remain. After disk_full
+  // the work stays pending: a copy-on-write file system needs space even for a removal.
   virtual Result<bool> run_compaction_step() = 0;
   virtual Result<bool> delete_obsolete_file() { return false; }
 
@@ -127,6 +129,13 @@ class Engine {
     return estimate_bytes(range);
   }
 
+  // The bytes of the live tables, and so of a checkpoint.
+  virtual uint64_t count_file_bytes() { return estimate_bytes({{}, Bytes(kEngineKeyEnd)}); }
+
+  // Approximates the file bytes for each byte of the keys and values in `range`, after prefix
+  // encoding and compression. It is 1 for a range without rows.
+  virtual double estimate_file_ratio(const KeyRange& /*range*/) { return 1; }
+
   // Returns keys, strictly inside `range` and in order, that divide it into about `part_count`
   // parts of equal bytes.
   virtual std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) = 0;
@@ -152,6 +161,14 @@ class BatchOrderChecker {
   std::optional<BytesView> previous_key_;
 };
 
+// For Engine::estimate_file_ratio(). The fixed overhead of a tiny table says nothing about its
+// rows.
+inline double compute_file_ratio(uint64_t file_bytes, uint64_t row_bytes) {
+  constexpr double kMaxFileRatio = 2;
+  if (row_bytes == 0) return 1;
+  return std::min(static_cast<double>(file_bytes) / static_cast<double>(row_bytes), kMaxFileRatio);
+}
+
 // Exact forms of Engine's estimates, at the cost of reading `range`. A read error ends them early.
 uint64_t count_bytes_by_scan(Engine& engine, const KeyRange& range);
 std::vector<Bytes> find_split_keys_by_scan(Engine& engine, const KeyRange& range,
@@ -171,10 +188,13 @@ struct EngineOptions {
   size_t block_cache_bytes = 0;
   // The usual size of a large batch. File and level sizes derive from it.
   size_t write_buffer_bytes = 0;
-  // If set, the native engine opens without the tables that are missing or have a damaged
-  // directory, and appends ranges that contain their keys. Reads there may return outdated or
-  // deleted rows. Such an engine refuses writes. The pointer is used only during the opening.
+  // If set, the engine opens without the tables that are missing or do not open, and appends ranges
+  // that contain their keys. Reads there may return outdated or deleted rows. Such an engine
+  // refuses writes. The pointer is used only during the opening.
   std::vector<KeyRange>* omitted_ranges = nullptr;
+  // The bytes of the rows that the caller will load. They count toward the size from which the
+  // engine compresses.
+  uint64_t pending_load_bytes = 0;
 };
 
 // Blocking. The server passes RocksDB; the simulator also has a model. After disk_full the call

@@ -1,5 +1,6 @@
 #include "roles/storage/persistence/engine_maintenance.h"
 
+#include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::storage {
@@ -21,8 +22,8 @@ Task<> EngineMaintenance::repeat_step(DiskLane lane, Result<bool> (Engine::*run_
   while (true) {
     state_.memory.set_index_cache_bytes(state_.engine->get_index_cache_bytes());
     const Version durable_version = state_.versions.get_durable();
-    const auto step = runtime.get_disk().run(lane, std::bind_front(run_step, state_.engine));
-    const Result<bool>& has_progress = co_await step;
+    auto step = run_when_space_permits(runtime, lane, std::bind_front(run_step, state_.engine));
+    const Result<bool> has_progress = co_await std::move(step);
     if (!has_progress.is_ok()) co_return state_.termination.fail(has_progress.get_error());
     if (*has_progress) continue;
     co_await state_.versions.wait_until_durable(durable_version + 1,

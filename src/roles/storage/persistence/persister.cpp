@@ -23,8 +23,11 @@ constexpr size_t kMaxSampledRowCount = 256;
 
 }  // namespace
 
-Persister::Persister(ReplicaState& state, const Scrubber& scrubber, uint64_t stored_bytes)
-    : state_(state), scrubber_(scrubber), stored_bytes_(stored_bytes) {
+Persister::Persister(ReplicaState& state, const Scrubber& scrubber, const StoredReplica& stored)
+    : state_(state),
+      scrubber_(scrubber),
+      stored_bytes_(stored.stored_bytes),
+      file_bytes_(stored.file_bytes) {
   schedule_batch();
 }
 
@@ -133,6 +136,7 @@ Task<Status> Persister::persist_batch() {
   state_.rows.finish_batch();
   state_.shards.discard_before(version);
   stored_bytes_ = written->stored_bytes;
+  file_bytes_ = written->file_bytes;
   persisted_row_count_ += written->row_count;
   state_.versions.mark_durable(version);
   schedule_batch();
@@ -150,7 +154,8 @@ Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(EngineBatch fir
           CIRRUS_RETURN_IF_ERROR(write_batch(*engine, *batch));
           // This frees the batch outside the event loop.
           const size_t row_count = std::exchange(*batch, {}).rows.size();
-          return WrittenBatch{row_count, estimate_stored_bytes(*engine)};
+          return WrittenBatch{row_count, estimate_stored_bytes(*engine),
+                              engine->count_file_bytes()};
         });
     const Result<WrittenBatch>& written = co_await attempt;
     state_.memory.set_batch_awaiting_space(written.has_error(ErrorCode::disk_full));

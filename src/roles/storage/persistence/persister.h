@@ -9,7 +9,7 @@ namespace cirrus::storage {
 // large batches, at a pace that follows the free memory.
 class Persister {
  public:
-  Persister(ReplicaState& state, const Scrubber& scrubber, uint64_t stored_bytes);
+  Persister(ReplicaState& state, const Scrubber& scrubber, const StoredReplica& stored);
 
   // Returns after it has reported a failure to the state.
   Task<> persist_batches();
@@ -24,12 +24,15 @@ class Persister {
 
   // These describe the engine.
   uint64_t get_stored_bytes() const { return stored_bytes_; }
+  uint64_t get_file_bytes() const { return file_bytes_; }
   uint64_t get_persisted_row_count() const { return persisted_row_count_; }
 
  private:
   struct WrittenBatch {
     size_t row_count = 0;
-    uint64_t stored_bytes = 0;  // Of the whole engine.
+    // Of the whole engine.
+    uint64_t stored_bytes = 0;
+    uint64_t file_bytes = 0;
   };
 
   Version choose_expiry_version();
@@ -47,6 +50,7 @@ class Persister {
   ReplicaState& state_;
   const Scrubber& scrubber_;
   uint64_t stored_bytes_;
+  uint64_t file_bytes_;
   uint64_t persisted_row_count_ = 0;
   // The tenants that the unwritten batch changes, and whether it removes them.
   std::map<TenantId, bool> tenant_changes_;

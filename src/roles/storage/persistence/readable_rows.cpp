@@ -111,10 +111,10 @@ ReadableRowScan::ReadableRowScan(StoredReplica source, std::shared_ptr<Engine> d
       shards_(source_.shards) {}
 
 Status ReadableRowScan::run_step(size_t max_bytes) {
-  EngineBatch batch;
+  KeyValueList rows;
   size_t byte_count = 0;
   const auto add_row = [&](BytesView key, BytesView value) {
-    if (destination_) batch.add_copied_row(MutationType::set, Bytes(key), Bytes(value));
+    if (destination_) rows.push_back({key, value});
     position_ = get_key_after(key);
     byte_count += sizeof(MutationView) + 2 * sizeof(Bytes) + key.size() + value.size();
     return byte_count < max_bytes;
@@ -128,8 +128,22 @@ Status ReadableRowScan::run_step(size_t max_bytes) {
   } else if (byte_count < max_bytes) {
     position_ = kAbsoluteKeyEnd;
   }
-  if (!batch.rows.empty()) CIRRUS_RETURN_IF_ERROR(write_batch(*destination_, batch));
+  if (destination_) CIRRUS_RETURN_IF_ERROR(load_rows(rows, max_bytes));
   return is_finished() ? finish_copy() : Status();
+}
+
+// Batches would be uncompressed, and their compactions would leave obsolete tables, which only an
+// open replica deletes.
+Status ReadableRowScan::load_rows(const KeyValueList& rows, size_t max_load_bytes) {
+  RangeLoader& loader = destination_->get_range_loader(0);
+  if (!rows.empty()) {
+    if (uncommitted_bytes_ == 0) CIRRUS_RETURN_IF_ERROR(loader.begin(kAbsoluteKeyEnd));
+    CIRRUS_RETURN_IF_ERROR(loader.add_rows(rows));
+    uncommitted_bytes_ += rows.get_byte_size();
+  }
+  if (uncommitted_bytes_ == 0 || (uncommitted_bytes_ < max_load_bytes && !is_finished())) return {};
+  uncommitted_bytes_ = 0;
+  return loader.commit();
 }
 
 void ReadableRowScan::skip_unreadable_range(KeyRange range) {

@@ -66,6 +66,7 @@ class ReadableRowScan {
 
  private:
   void skip_unreadable_range(KeyRange range);
+  Status load_rows(const KeyValueList& rows, size_t max_load_bytes);
   Status finish_copy();
 
   StoredReplica source_;
@@ -75,6 +76,7 @@ class ReadableRowScan {
   Bytes position_;
   UnreadableRanges unreadable_ranges_;
   size_t boundary_search_count_ = 0;
+  size_t uncommitted_bytes_ = 0;  // In the loader of `destination_`.
 };
 
 // Whether each owned range that is incomplete in `shards` is complete in `fetchable_shards`.

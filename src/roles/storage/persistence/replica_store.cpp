@@ -395,6 +395,7 @@ Task<Result<StoredReplica>> ReplicaStore::scan_damaged_copy(std::optional<uint64
     if (destination_id.has_value()) {
       EngineOptions engine_options = make_engine_options(options, *destination_id);
       engine_options.create_if_missing = true;
+      engine_options.pending_load_bytes = estimate_stored_bytes(*source->engine);
       destination = open_engine(file_system, engine_options);
       CIRRUS_RETURN_IF_ERROR(destination);
     }

@@ -38,11 +38,12 @@ Task<Status> extract_former_rows(Disk& disk, StorageOptions options, EngineOpene
   destination.create_if_missing = true;
 
   const auto scan = std::make_shared<std::optional<ReadableRowScan>>();
-  auto open_engines = [=, &file_system]() -> Result<OpenedFormerCopy> {
+  auto open_engines = [=, &file_system]() mutable -> Result<OpenedFormerCopy> {
     Result<OpenedFormerCopy> source =
         open_former_copy(file_system, open_engine, options, id, version, /*is_damaged=*/true);
     CIRRUS_RETURN_IF_ERROR(source);
     CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(destination.directory));
+    destination.pending_load_bytes = estimate_stored_bytes(*source->stored.engine);
     const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, destination);
     CIRRUS_RETURN_IF_ERROR(engine);
     scan->emplace(std::move(source->stored), *engine, /*should_align_ranges=*/true);

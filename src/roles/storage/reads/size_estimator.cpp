@@ -144,11 +144,20 @@ bool SizeEstimator::needs_midpoint(const ShardLoad& shard) const {
 
 Task<std::vector<ShardLoad>> SizeEstimator::measure_shards(std::vector<KeyRange> ranges) {
   const std::vector<uint64_t> sizes = co_await estimate_sizes(ranges);
+  auto ratio_job = [engine = state_.engine, ranges] {
+    std::vector<double> ratios(ranges.size());
+    std::ranges::transform(ranges, ratios.begin(), [&](const KeyRange& range) {
+      return range.is_empty() ? 1 : engine->estimate_file_ratio(range);
+    });
+    return ratios;
+  };
+  const std::vector<double> file_ratios = co_await run_job(kNodeTenant, std::move(ratio_job));
   if (midpoints_.size() > kMaxCachedMidpointCount) midpoints_.clear();
   std::vector<ShardLoad> shards;
   std::vector<size_t> outdated;
   for (size_t index = 0; index < ranges.size(); ++index) {
-    shards.push_back({ranges[index], sizes[index]});
+    shards.push_back(
+        {.range = ranges[index], .stored_bytes = sizes[index], .file_ratio = file_ratios[index]});
     if (needs_midpoint(shards.back())) outdated.push_back(index);
   }
 

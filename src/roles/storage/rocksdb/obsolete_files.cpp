@@ -89,7 +89,7 @@ Result<bool> ObsoleteFiles::delete_next_file(
   if (is_in_use(path.substr(path.rfind('/')))) return false;
   const rocksdb::Status status = environment_->GetFileSystem()->DeleteFile(path, options, nullptr);
   // RocksDB may have listed the directory and added the file again during its deletion.
-  if (!status.IsPathNotFound()) CIRRUS_RETURN_IF_ERROR(to_status(status));
+  if (!status.IsPathNotFound()) CIRRUS_RETURN_IF_ERROR(to_repeatable_status(status));
   lock.lock();
   paths_.erase(path);
   return true;

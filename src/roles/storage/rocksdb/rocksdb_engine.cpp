@@ -73,6 +73,7 @@ class RocksDbEngine final : public Engine {
         tables_(*database_, reader_options),
         batch_file_options_(make_batch_file_options(*database_->GetEnv())),
         root_path_(std::move(root_path)),
+        is_read_only_(reader_options.may_omit_tables),
         compactions_(*database_, tables_, get_batch_bytes(options)) {
     batch_file_options_.rate_limiter = std::move(batch_rate_limiter);
     while (loaders_.size() < kRangeLoaderCount) {
@@ -84,6 +85,8 @@ class RocksDbEngine final : public Engine {
 
   // Makes reads see the database's current tables.
   Status refresh_tables() { return tables_.refresh(); }
+
+  const std::vector<KeyRange>& get_omitted_ranges() const { return tables_.get_omitted_ranges(); }
 
   // See remove_masked_tombstones().
   Status remove_tombstones(const TombstoneMask& mask) {
@@ -172,6 +175,22 @@ class RocksDbEngine final : public Engine {
     return sample_live_bytes(*tables_.get_current(), range, block_count);
   }
 
+  uint64_t count_file_bytes() override {
+    const std::shared_ptr<const TableSet> tables = tables_.get_current();
+    uint64_t byte_count = 0;
+    for (const SortedRun& run : tables->runs) {
+      for (const FilteredTable& entry : run.tables)
+        byte_count += entry.table->get_file().get_byte_count();
+    }
+    return byte_count;
+  }
+
+  double estimate_file_ratio(const KeyRange& range) override {
+    const std::shared_ptr<const TableSet> tables = tables_.get_current();
+    return compute_file_ratio(tables->count_file_bytes(range.begin, range.end),
+                              tables->estimate_row_bytes(range.begin, range.end));
+  }
+
   std::vector<Bytes> find_split_keys(const KeyRange& range, size_t part_count) override {
     const uint64_t file_bytes = tables_.get_current()->count_file_bytes(range.begin, range.end);
     return file_bytes <= kMaxScannedFileBytes * part_count
@@ -202,6 +221,10 @@ class RocksDbEngine final : public Engine {
 
   // See Engine::write().
   Status confirm_state() {
+    if (is_read_only_) {
+      return make_error(ErrorCode::data_corrupt, "the engine in {} lacks some of its tables",
+                        database_->GetName());
+    }
     if (!are_values_escaped_) {
       const auto write = [this](MutationSpan batch) { return ingest_batch(batch); };
       CIRRUS_RETURN_IF_ERROR(escape_format_1_values(*tables_.get_current(), write));
@@ -244,6 +267,7 @@ class RocksDbEngine final : public Engine {
   LiveTables tables_;
   rocksdb::Options batch_file_options_;
   std::string root_path_;
+  bool is_read_only_;
 
   std::shared_ptr<TableBoundaries> boundaries_ =
       std::static_pointer_cast<TableBoundaries>(database_->GetOptions().sst_partitioner_factory);
@@ -299,8 +323,15 @@ Result<std::shared_ptr<RocksDbEngine>> open_database(
       make_database_options(*obsolete_files, options, *has_plain_values);
   database_options.sst_partitioner_factory = std::make_shared<TableBoundaries>();
   rocksdb::DB* database = nullptr;
+  if (reader_options.may_omit_tables) {
+    // RocksDB then lists the tables of the MANIFEST, whether or not they open.
+    database_options.paranoid_checks = false;
+    database_options.skip_stats_update_on_db_open = true;
+  }
   CIRRUS_RETURN_IF_ERROR(
-      to_repeatable_status(rocksdb::DB::Open(database_options, path, &database)));
+      to_repeatable_status(reader_options.may_omit_tables
+                               ? rocksdb::DB::OpenForReadOnly(database_options, path, &database)
+                               : rocksdb::DB::Open(database_options, path, &database)));
   auto engine = std::make_shared<RocksDbEngine>(
       std::move(ingestion_environment), std::move(obsolete_files),
       std::unique_ptr<rocksdb::DB>(database), reader_options, std::move(batch_rate_limiter),
@@ -323,6 +354,20 @@ Status remove_failed_outputs(const RocksDbEngine& engine, const std::vector<std:
   return {};
 }
 
+// See EngineOptions::omitted_ranges.
+Result<std::shared_ptr<Engine>> open_without_lost_tables(std::shared_ptr<rocksdb::Env> environment,
+                                                         ReaderOptions reader_options,
+                                                         FileSystem& file_system,
+                                                         const EngineOptions& options) {
+  CIRRUS_PROBE("RocksDB opens without its lost tables");
+  reader_options.may_omit_tables = true;
+  const Result<std::shared_ptr<RocksDbEngine>> engine =
+      open_database(std::move(environment), reader_options, nullptr, file_system, options);
+  CIRRUS_RETURN_IF_ERROR(engine);
+  std::ranges::copy((*engine)->get_omitted_ranges(), std::back_inserter(*options.omitted_ranges));
+  return *engine;
+}
+
 // A run with more memory, or version 0.2.0, may have stored more range tombstones than fit.
 Result<std::shared_ptr<Engine>> open_engine(
     const std::shared_ptr<rocksdb::Env>& environment, const ReaderOptions& reader_options,
@@ -332,6 +377,8 @@ Result<std::shared_ptr<Engine>> open_engine(
       environment, kMaxIndexCacheFactor * options.block_cache_bytes / kMaxTombstoneShareDivisor);
   Result<std::shared_ptr<RocksDbEngine>> engine =
       open_database(mask, reader_options, batch_rate_limiter, file_system, options);
+  if (engine.has_error(ErrorCode::data_corrupt) && options.omitted_ranges != nullptr)
+    return open_without_lost_tables(environment, reader_options, file_system, options);
   CIRRUS_RETURN_IF_ERROR(engine);
   mask->freeze_selection();
   if (!mask->has_masked_tables()) return *engine;

@@ -20,8 +20,11 @@ rocksdb::IOStatus make_read_error(const std::string& path) {
 
 class CachedInput final : public rocksdb::FSRandomAccessFile {
  public:
-  CachedInput(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
+  CachedInput(FileDescriptor descriptor, std::shared_ptr<const FileDescriptor> direct_descriptor,
+              std::string path)
+      : descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        direct_descriptor_(std::move(direct_descriptor)) {
     // Scans and compactions read ahead by themselves.
     posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
@@ -86,8 +89,28 @@ class CachedInput final : public rocksdb::FSRandomAccessFile {
 
   FileDescriptor descriptor_;
   std::string path_;
-  std::shared_ptr<const FileDescriptor> direct_descriptor_ = try_open_directly(path_);
+  std::shared_ptr<const FileDescriptor> direct_descriptor_;
   size_t alignment_ = find_direct_alignment(descriptor_);
+};
+
+// Holds no descriptor between its reads.
+class ReopeningInput final : public rocksdb::FSRandomAccessFile {
+ public:
+  explicit ReopeningInput(std::string path) : path_(std::move(path)) {}
+
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
+                         rocksdb::Slice* result, char* buffer,
+                         rocksdb::IODebugContext* debug_context) const override {
+    *result = {};
+    if (options.timeout.count() != 0) return rocksdb::IOStatus::TimedOut();
+    FileDescriptor descriptor = open_for_reading(path_);
+    if (!descriptor.is_valid()) return make_io_error(path_);
+    return CachedInput(std::move(descriptor), nullptr, path_)
+        .Read(offset, size, options, result, buffer, debug_context);
+  }
+
+ private:
+  std::string path_;
 };
 
 class DirectInput final : public rocksdb::FSRandomAccessFile {
@@ -134,7 +157,8 @@ rocksdb::IOStatus make_io_error(const std::string& path) {
 
 std::unique_ptr<rocksdb::FSRandomAccessFile> make_cached_input(FileDescriptor descriptor,
                                                                std::string path) {
-  return std::make_unique<CachedInput>(std::move(descriptor), std::move(path));
+  if (!may_keep_open(descriptor)) return std::make_unique<ReopeningInput>(std::move(path));
+  return std::make_unique<CachedInput>(std::move(descriptor), try_open_directly(path), path);
 }
 
 std::unique_ptr<rocksdb::FSRandomAccessFile> make_direct_input(FileDescriptor descriptor,

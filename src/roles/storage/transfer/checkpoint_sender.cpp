@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "protocol/disk_format_2.h"
 #include "runtime/combinators.h"
+#include "runtime/disk_space.h"
 
 namespace cirrus::storage {
 namespace {
@@ -69,17 +70,18 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
 
 // Each file has a job of its own, so that obsolete tables are deleted meanwhile.
 Task<Status> CheckpointSender::remove_checkpoint(std::string directory) {
-  Disk& disk = state_.get_runtime().get_disk();
+  Runtime& runtime = state_.get_runtime();
   while (true) {
-    const auto removal = disk.run(DiskLane::storage_deletion,
-                                  [&file_system = disk.get_file_system(), engine = state_.engine,
-                                   directory]() -> std::optional<Status> {
-                                    if (engine->remove_checkpoint_file(directory))
-                                      return std::nullopt;
-                                    return file_system.remove_recursively(directory);
-                                  });
-    const std::optional<Status>& status = co_await removal;
-    if (status.has_value()) co_return *status;
+    auto removal =
+        run_when_space_permits(runtime, DiskLane::storage_deletion,
+                               [&file_system = runtime.get_disk().get_file_system(),
+                                engine = state_.engine, directory]() -> Result<bool> {
+                                 if (engine->remove_checkpoint_file(directory)) return true;
+                                 CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(directory));
+                                 return false;
+                               });
+    const Result<bool> has_more_files = co_await std::move(removal);
+    if (!has_more_files.is_ok() || !*has_more_files) co_return has_more_files.to_status();
   }
 }
 

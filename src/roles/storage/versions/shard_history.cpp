@@ -30,8 +30,8 @@ void ShardMap::begin_fetch(const KeyRange& range) {
   const std::vector<ShardRecord> dropped_parts = list_intersecting(range);
   assign(range, {CopyState::incomplete});
   for (const ShardRecord& part : dropped_parts) {
-    assign(part.range,
-           {CopyState::incomplete, false, part.state.dropped_version, part.state.last_stream});
+    assign(part.range, {CopyState::incomplete, false, part.state.dropped_version,
+                        part.state.last_stream, part.state.was_never_owned});
   }
 }
 
@@ -46,7 +46,8 @@ void ShardMap::drop_range(const KeyRange& range, Version version,
   for (const auto& [part, state] : list_intersecting(range)) {
     const bool is_complete = state.copy == CopyState::complete;
     assign(part, {.dropped_version = is_complete ? version : state.dropped_version,
-                  .last_stream = is_complete ? last_stream : state.last_stream});
+                  .last_stream = is_complete ? last_stream : state.last_stream,
+                  .was_never_owned = is_complete ? !state.is_owned : state.was_never_owned});
   }
 }
 

@@ -26,7 +26,10 @@ struct ShardState {
   // remain, unreadable, until another node confirms a copy.
   Version dropped_version = 0;
   std::optional<StreamId> last_stream;  // See HeldRange.
-  CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version), (4, last_stream));
+  // Whether the dropped rows are those of a cancelled move, which never counted as a copy.
+  bool was_never_owned = false;
+  CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version), (4, last_stream),
+                (5, was_never_owned));
 
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };

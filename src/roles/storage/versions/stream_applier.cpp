@@ -36,6 +36,16 @@ bool has_earlier_dropped_rows(const ShardMap& shards, const KeyRange& range, Ver
   });
 }
 
+// One confirmation suffices for rows that make way for a fetch, and for those of a cancelled move:
+// their deletion leaves the range with all the copies that it had before that move.
+DeletionPurpose choose_deletion_purpose(const ShardMap& shards, const KeyRange& range) {
+  const bool is_replaceable =
+      std::ranges::all_of(shards.list_intersecting(range), [](const ShardRecord& part) {
+        return part.state.copy == CopyState::incomplete || part.state.was_never_owned;
+      });
+  return is_replaceable ? DeletionPurpose::replace_copy : DeletionPurpose::free_space;
+}
+
 // The plan replaces the team of a copy that lacks its newest version, and a copy that had followed
 // the recovery could no longer read returning logs. Returns the version at which `batch`, which
 // follows `position`, now ends for that reason.
@@ -438,10 +448,8 @@ Task<> StreamApplier::delete_dropped_rows() {
       const bool is_persisted = state_.versions.get_durable() >= shard.dropped_version;
       if (!is_persisted && !state_.memory.is_batch_awaiting_space()) continue;
       const std::vector<HeldRange> ranges{shard};
-      const bool is_returning = state_.shards.get_latest().has_copy_state(
-          shard.range.begin, shard.range.end, CopyState::incomplete);
       const DeletionPurpose purpose =
-          is_returning ? DeletionPurpose::replace_copy : DeletionPurpose::free_space;
+          choose_deletion_purpose(state_.shards.get_latest(), shard.range);
       const bool is_confirmed =
           co_await confirm_other_copies(state_.context, ranges, shard.dropped_version, purpose);
       if (!is_confirmed) continue;

@@ -15,10 +15,10 @@ constexpr uint32_t kPageCacheProbeInterval = 8;
 
 class PosixInput final : public TableInput {
  public:
-  PosixInput(FileDescriptor file, const std::string& access_path, std::string display_path,
-             IoCallTimer& timer)
+  PosixInput(FileDescriptor file, std::shared_ptr<const FileDescriptor> direct_file,
+             std::string display_path, IoCallTimer& timer)
       : file_(std::move(file)),
-        direct_file_(try_open_directly(access_path)),
+        direct_file_(std::move(direct_file)),
         alignment_(find_direct_alignment(file_)),
         path_(std::move(display_path)),
         timer_(timer) {
@@ -111,11 +111,38 @@ class PosixInput final : public TableInput {
   mutable std::atomic<uint32_t> miss_count_ = 0;
 };
 
+// Holds no descriptor between its reads.
+class ReopeningInput final : public TableInput {
+ public:
+  ReopeningInput(std::string access_path, std::string display_path, IoCallTimer& timer)
+      : access_path_(std::move(access_path)), path_(std::move(display_path)), timer_(timer) {}
+
+  Result<BytesView> read(uint64_t offset, size_t size, Access access,
+                         ReadBuffer& buffer) const override {
+    if (access == Access::memory_only) return Error{ErrorCode::would_block, {}};
+    FileDescriptor file = timer_.time_call([&] { return open_for_reading(access_path_); });
+    if (!file.is_valid()) {
+      Error error = make_file_error("open", path_);
+      if (error.code == ErrorCode::file_not_found) error.code = ErrorCode::data_corrupt;
+      return error;
+    }
+    return PosixInput(std::move(file), nullptr, path_, timer_).read(offset, size, access, buffer);
+  }
+
+ private:
+  std::string access_path_;
+  std::string path_;
+  IoCallTimer& timer_;
+};
+
 }  // namespace
 
 std::unique_ptr<TableInput> make_posix_input(FileDescriptor file, const std::string& access_path,
                                              std::string display_path, IoCallTimer& timer) {
-  return std::make_unique<PosixInput>(std::move(file), access_path, std::move(display_path), timer);
+  if (!may_keep_open(file))
+    return std::make_unique<ReopeningInput>(access_path, std::move(display_path), timer);
+  return std::make_unique<PosixInput>(std::move(file), try_open_directly(access_path),
+                                      std::move(display_path), timer);
 }
 
 }  // namespace cirrus::native_engine

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "roles/storage/native/reads/block_reader.h"
 #include "roles/storage/native/reads/point_lookup.h"
+#include "roles/storage/persistence/engine.h"
 
 namespace cirrus::native_engine {
 namespace {
@@ -147,6 +148,23 @@ std::vector<Bytes> StoredRange::find_split_keys(size_t part_count) const {
     if (key > (keys.empty() ? range_.begin : keys.back())) keys.push_back(key);
   }
   return keys;
+}
+
+double estimate_section_file_ratio(RunSpan runs, KeyRangeView range) {
+  uint64_t file_bytes = 0;
+  uint64_t row_bytes = 0;
+  for (const auto& run : runs) {
+    for (const Slice& slice : run->list_intersecting_slices(range)) {
+      const Table& table = *slice.table;
+      const Table::Totals& begin = table.get_totals_before(
+          table.find_section(std::max<BytesView>(range.begin, slice.begin)));
+      const Table::Totals& end = table.get_totals_before(
+          table.count_sections_before(std::min<BytesView>(range.end, slice.end)));
+      file_bytes += end.file_bytes - begin.file_bytes;
+      row_bytes += end.row_bytes - begin.row_bytes;
+    }
+  }
+  return compute_file_ratio(file_bytes, row_bytes);
 }
 
 }  // namespace cirrus::native_engine

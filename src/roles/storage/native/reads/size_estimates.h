@@ -36,4 +36,7 @@ class StoredRange {
   uint64_t row_bytes_ = 0;
 };
 
+// Engine::estimate_file_ratio() from the sections that intersect `range`, without I/O.
+double estimate_section_file_ratio(RunSpan runs, KeyRangeView range);
+
 }  // namespace cirrus::native_engine

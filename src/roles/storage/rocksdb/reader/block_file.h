@@ -74,6 +74,8 @@ class BlockFile {
   Result<CachedBlock> read_cached_block(BlockHandle handle, ReadMode mode,
                                         rocksdb::Cache::Priority priority) const;
 
+  uint64_t get_byte_count() const { return byte_count_; }
+
   // Announces reads of `handle` and of `byte_count` more bytes in the direction of a scan.
   void read_ahead(BlockHandle handle, uint64_t byte_count, bool is_reverse, ReadMode mode) const;
 

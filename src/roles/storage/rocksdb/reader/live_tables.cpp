@@ -23,7 +23,7 @@ std::shared_ptr<rocksdb::Cache> make_block_cache(size_t byte_count) {
                               rocksdb::kDontChargeCacheMetadata);
 }
 
-Status open_in_parallel(const std::vector<Table*>& tables, size_t max_thread_count) {
+std::vector<Status> open_in_parallel(const std::vector<Table*>& tables, size_t max_thread_count) {
   constexpr size_t kMinTablesPerThread = 8;
   std::vector<Status> statuses(tables.size());
   std::atomic<size_t> next_index = 0;
@@ -38,8 +38,7 @@ Status open_in_parallel(const std::vector<Table*>& tables, size_t max_thread_cou
   }
   open_remaining();
   threads.clear();
-  for (const Status& status : statuses) CIRRUS_RETURN_IF_ERROR(status);
-  return {};
+  return statuses;
 }
 
 // Returns how many filter bytes each of `tables` keeps in memory. A point filter saves more reads
@@ -124,13 +123,31 @@ Result<TableSet> LiveTables::open_tables() {
       tables.runs.back().tables.push_back({std::move(table), nullptr});
     }
   }
-  CIRRUS_RETURN_IF_ERROR(open_in_parallel(new_tables, options_.opening_thread_count));
+  const std::vector<Status> statuses = open_in_parallel(new_tables, options_.opening_thread_count);
+  for (size_t index = 0; index < statuses.size(); ++index) {
+    if (options_.may_omit_tables && statuses[index].has_error(ErrorCode::data_corrupt)) {
+      omit_table(*new_tables[index], tables);
+    } else {
+      CIRRUS_RETURN_IF_ERROR(statuses[index]);
+    }
+  }
   for (SortedRun& run : tables.runs) {
     run.has_range_tombstones = std::ranges::any_of(run.tables, [](const FilteredTable& entry) {
       return !entry.table->get_range_tombstones().empty();
     });
   }
   return tables;
+}
+
+// It destroys `table`.
+void LiveTables::omit_table(const Table& table, TableSet& tables) {
+  omitted_ranges_.push_back({table.get_first_key(), get_key_after(table.get_last_key())});
+  for (SortedRun& run : tables.runs) {
+    std::erase_if(run.tables, [address = &table](const FilteredTable& entry) {
+      return entry.table.get() == address;
+    });
+  }
+  std::erase_if(tables.runs, [](const SortedRun& run) { return run.tables.empty(); });
 }
 
 // The oldest run gets none: its filters would be most of all filters, and rarely exclude a read.

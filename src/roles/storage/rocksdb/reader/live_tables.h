@@ -18,6 +18,8 @@ struct ReaderOptions {
   size_t opening_thread_count = 1;
   bool has_nonblocking_reads = false;  // See BlockFile::Context.
   bool has_plain_values = false;       // See merge_operator.h.
+  // Omits the tables that are missing or do not open. Requires: the database never changes.
+  bool may_omit_tables = false;
 };
 
 // Follows the tables of a database, and divides the memory among their indexes and filters. RocksDB
@@ -39,8 +41,12 @@ class LiveTables {
   // Implements Engine::get_index_cache_bytes().
   size_t get_index_cache_bytes() const { return index_cache_bytes_; }
 
+  // One range for each omitted table, which contains its keys.
+  const std::vector<KeyRange>& get_omitted_ranges() const { return omitted_ranges_; }
+
  private:
   Result<TableSet> open_tables();
+  void omit_table(const Table& table, TableSet& tables);
   Status load_filters(TableSet& tables, size_t max_bytes) const;
 
   rocksdb::DB& database_;
@@ -52,6 +58,7 @@ class LiveTables {
   mutable std::mutex refresh_mutex_;
   uint64_t version_number_ = 0;  // RocksDB raises it with each change of the tables.
   std::map<std::string, std::weak_ptr<const Table>> tables_by_name_;
+  std::vector<KeyRange> omitted_ranges_;
 
   mutable std::mutex current_mutex_;
   std::shared_ptr<const TableSet> current_ = std::make_shared<TableSet>();

@@ -56,6 +56,8 @@ Status Table::open() {
   properties_handle_ = find_handle(*metaindex, "rocksdb.properties");
   CIRRUS_RETURN_IF_ERROR(read_properties());
   if (find_last_key(top_index_) > last_key_) {
+    first_key_.clear();
+    last_key_ = kEngineKeyEnd;
     return file_.make_damage_error("rows outside the key range that the MANIFEST records");
   }
   limit_top_index();

@@ -74,6 +74,7 @@ class Table {
         first_key_(metadata.smallestkey),
         last_key_(metadata.largestkey) {}
 
+  // After an error, the first and the last key still enclose the rows of the file.
   Status open();
 
   // Reads the first and the last data block, and their index partitions. Blocking.

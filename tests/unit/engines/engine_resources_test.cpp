@@ -1,0 +1,160 @@
+// The disk space and the descriptors that an engine needs.
+
+#include <sys/resource.h>
+
+#include "roles/storage/conversion/engine_conversion.h"
+#include "roles/storage/engine_selection.h"
+#include "roles/storage/native/native_engine.h"
+#include "roles/storage/persistence/readable_rows.h"
+#include "roles/storage/rocksdb/rocksdb_engine.h"
+#include "runtime/real/posix_file_system.h"
+#include "support/temporary_directory.h"
+#include "unit/engines/engine_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+constexpr uint64_t kRowCount = 8000;
+constexpr size_t kValueBytes = 1000;
+
+// The values compress to about a tenth.
+Rows write_compressible_rows(Engine& engine) {
+  Rows rows;
+  Random random(1);
+  MutationList batch;
+  for (uint64_t number = 0; number < kRowCount; ++number) {
+    const Bytes key = make_key(number);
+    rows[key] = random.draw_bytes(kValueBytes / 20) + Bytes(kValueBytes * 19 / 20, 'v');
+    batch.push_back({MutationType::set, key, rows[key]});
+    if (batch.size() == 100) EXPECT_TRUE(write_list(engine, std::exchange(batch, {})).is_ok());
+  }
+  return rows;
+}
+
+class EngineSpace : public testing::Test {
+ protected:
+  // A database is compressed from 40 batches on, or from 5 MiB.
+  static EngineOptions make_options(std::string directory, uint64_t pending_load_bytes = 0) {
+    return {std::move(directory), true,    64 * kKibibyte,
+            128 * kKibibyte,      nullptr, pending_load_bytes};
+  }
+
+  DiskDevice device_;
+  SimulatedFileSystem file_system_{device_};
+  EngineOpener open_native_ = make_simulated_opener(EngineFormat::native, 1);
+};
+
+TEST_F(EngineSpace, SmallDatabaseIsCompressedOnASmallDisk) {
+  device_.capacity_bytes = kRowCount * kValueBytes;
+  EngineOptions options = make_options("engine");
+  options.write_buffer_bytes = kMebibyte;
+  const std::shared_ptr<Engine> engine = *open_native_(file_system_, options);
+  const Rows rows = write_compressible_rows(*engine);
+  EXPECT_TRUE(*read_all_rows(*engine) == rows);
+  EXPECT_LT(engine->count_file_bytes(), kRowCount * kValueBytes / 2);
+  EXPECT_LT(engine->estimate_file_ratio({"", "\xff"}), 0.5);
+}
+
+TEST_F(EngineSpace, ExtractionLeavesNoObsoleteTables) {
+  const std::shared_ptr<Engine> source = *open_native_(file_system_, make_options("source"));
+  const Rows rows = write_compressible_rows(*source);
+  const uint64_t source_bytes = device_.image.get_used_bytes();
+  const std::shared_ptr<Engine> destination =
+      *open_native_(file_system_, make_options("copy", kRowCount * kValueBytes));
+  storage::ReadableRowScan scan({source, {kFirstTeamId, 100}}, destination);
+  while (!scan.is_finished()) ASSERT_TRUE(scan.run_step(32 * kKibibyte).is_ok());
+  EXPECT_LT(device_.image.get_used_bytes(), 2 * source_bytes);
+  EXPECT_TRUE(*read_all_rows(*destination) == rows);
+}
+
+TEST_F(EngineSpace, ConversionCompressesFromItsFirstStep) {
+  const Rows rows = write_compressible_rows(
+      **make_simulated_opener(EngineFormat::rocksdb, 1)(file_system_, make_options("engine")));
+  const std::shared_ptr<Engine> engine = *make_simulated_converting_opener(EngineFormat::native, 1)(
+      file_system_, make_options("engine"));
+  ASSERT_TRUE(write_list(*engine, {}).is_ok());
+  while (engine->get_conversion()->get_unconverted_bytes().has_value()) {
+    const Result<uint64_t> step = engine->get_conversion()->run_conversion_step(256 * kKibibyte);
+    ASSERT_TRUE(step.is_ok() || step.has_error(kConversionDeferred));
+    ASSERT_TRUE(run_maintenance(*engine).is_ok());
+  }
+  EXPECT_LT(engine->count_file_bytes(), kRowCount * kValueBytes / 4);
+  EXPECT_TRUE(*read_all_rows(*engine) == rows);
+}
+
+class RemovalWithoutSpace final : public native_engine::Environment {
+ public:
+  using Environment::Environment;
+
+  Status remove_table(const std::string& path, bool is_paced) override {
+    if (is_full) return make_error(ErrorCode::disk_full, "cannot remove {}", path);
+    return Environment::remove_table(path, is_paced);
+  }
+
+  bool is_full = false;
+};
+
+TEST_F(EngineSpace, RemovalThatLacksSpaceIsRepeated) {
+  const auto environment = std::make_shared<RemovalWithoutSpace>(file_system_);
+  const std::shared_ptr<Engine> engine =
+      *open_native_engine_in(environment, make_options("engine"));
+  write_compressible_rows(*engine);
+  MutationList batch;
+  batch.push_back({MutationType::clear_range, "", "\xff"});
+  environment->is_full = true;
+  EXPECT_TRUE(write_list(*engine, batch).has_error(ErrorCode::disk_full));
+  environment->is_full = false;
+  ASSERT_TRUE(run_maintenance(*engine).is_ok());
+  EXPECT_EQ(std::ranges::count_if(device_.image.list_files(), is_engine_table_path), 0);
+}
+
+class DescriptorLimit : public testing::TestWithParam<EngineFormat> {
+ protected:
+  static constexpr rlim_t kMaxDescriptorCount = 96;
+
+  void SetUp() override {
+    ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit_), 0);
+    const rlimit limit{kMaxDescriptorCount, original_limit_.rlim_max};
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  }
+  void TearDown() override { setrlimit(RLIMIT_NOFILE, &original_limit_); }
+
+ private:
+  rlimit original_limit_{};
+};
+
+TEST_P(DescriptorLimit, EngineOpensMoreTablesThanTheProcessHasDescriptors) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system(directory.get_path() + "/data");
+  ASSERT_TRUE(file_system.create_and_lock_root().is_ok());
+  const auto open_engine = [&] {
+    return make_selecting_opener({open_rocksdb_engine, open_native_engine}, GetParam(), false)(
+        file_system, make_engine_options("engine", true));
+  };
+  Rows rows;
+  {
+    const std::shared_ptr<Engine> engine = *open_engine();
+    RangeLoader& loader = engine->get_range_loader(0);
+    for (uint64_t number = 0; number < 2 * kMaxDescriptorCount; ++number) {
+      const Bytes key = make_key(number);
+      rows[key] = Random(number).draw_bytes(20'000);
+      KeyValueList page;
+      page.push_back({key, rows[key]});
+      ASSERT_TRUE(loader.begin(make_key(number + 1)).is_ok());
+      ASSERT_TRUE(loader.add_rows(page).is_ok());
+      const Status status = loader.commit();
+      ASSERT_TRUE(status.is_ok()) << status.get_error().to_string();
+    }
+  }
+  ASSERT_GT(file_system.list_directory("engine")->size(), kMaxDescriptorCount);
+  const Result<std::shared_ptr<Engine>> engine = open_engine();
+  ASSERT_TRUE(engine.is_ok()) << engine.get_error().to_string();
+  EXPECT_TRUE(*read_all_rows(**engine) == rows);
+  EXPECT_TRUE((*engine)->verify().is_ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Engines, DescriptorLimit,
+                         testing::Values(EngineFormat::rocksdb, EngineFormat::native));
+
+}  // namespace
+}  // namespace cirrus::simulator
