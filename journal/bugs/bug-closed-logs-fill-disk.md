@@ -13,5 +13,4 @@
   On real processes, the workload writes all 900 MB through 30 or 18 recoveries, and ends with over 750 MiB free.
 - **Cost.** No format changes. In a mixed cluster, an older log node still omits its closed logs, and an older distributor counts
   those of newer nodes as space for growth even on a disk without an open log.
-- **Open.** With a recovery every few seconds, [`disk_full` still occurs for about 1 s](bug-new-controller-restarts-hold-timeout.md).
-  Closed logs on a disk without an open log can [keep a team full](bug-closed-logs-keep-team-full.md).
+- **Later fixes.** [Frequent recoveries](bug-new-controller-restarts-hold-timeout.md), and [a disk without an open log](bug-closed-logs-keep-team-full.md).

@@ -7,5 +7,5 @@
 - **Cause:** Without an open log, `NodeCensus::get_growth_bytes` omits the closed logs, so the team becomes full, and the hysteresis keeps it full.
   The logs are smaller than the free space, so `have_logs_room_` is true, the hold timeout is one hour, and nothing is trimmed.
   In the planner test, with `compaction_bytes` of 200 MiB, the refusal ends with the 5 min hysteresis. That was not measured on real processes.
-- **State:** Open; no fix was attempted. A candidate is to clear `have_logs_room_` if a disk is full, but would not be without its reclaimable logs.
-- **Test:** `ClosedLogsKnownIssue.TeamStaysFullIfTheDiskHasNoOpenLog`, an expected failure on modelled node reports. `RetainedClosedLogs.*` are the controls.
+- **Fix:** Log space counts as short if closed logs decide whether a storage node's disk is full, so an absent member is released after 5 s.
+- **Test:** `RetainedClosedLogs.AreTrimmedIfTheyFillADiskWithoutAnOpenLog`, on modelled node reports.

@@ -351,7 +351,7 @@ class Node {
       report.unfinished_recovery = controller_host_->find_unfinished_recovery();
     }
     report.software_version = get_software_version();
-    report.lacks_metadata = metadata_.get_position() == 0;
+    report.lacks_metadata = metadata_.is_lagging();
     if (speed_.has_value()) report.probe_times = speed_->get_probe_times();
     report.may_hold_lost_commits = poll_lost_commits(report.storage);
     if (log_host_ != nullptr) {

@@ -67,9 +67,11 @@ struct FenceReply {
   Version seen_committed_version = 0;
   // Whether the log, even if damaged, serves all its untrimmed versions up to `durable_version`.
   bool is_prefix_readable = false;
+  // The restarted log has verified its tail, but may yet find damage in earlier frames.
+  bool is_verification_pending = false;
   CIRRUS_FIELDS((1, durable_version), (2, known_committed_version), (3, has_restarted),
                 (4, is_damaged), (5, last_seen_version), (6, seen_committed_version),
-                (11, is_prefix_readable));
+                (11, is_prefix_readable), (12, is_verification_pending));
 };
 
 // Ends appends and confirmations for good.

@@ -109,8 +109,11 @@ struct TeamMember {
   Version retention_version = 0;
   // The process that ran at retention_version. A later one may have started on an older disk.
   BootId boot_id = 0;
+  // Set while the member is dead or suspect: the ClusterState::get_service_seconds() at which that
+  // began. Its hold timeout thus outlasts the controller and the distributor.
+  std::optional<int64_t> absence_start_seconds;
   CIRRUS_STORED_FIELDS((1, node), (2, joined_version), (3, is_ready), (4, retention_version),
-                       (5, boot_id));
+                       (5, boot_id), (6, absence_start_seconds));
 
   bool is_released() const { return retention_version == kReleased; }
 
@@ -149,9 +152,13 @@ struct Team {
   // Set with `seed_version`, except by older distributors. See UncorrectedSeed.
   std::optional<RowVersion> seed_row_version;
   uint64_t seed_fork_tenant_number = 0;
+  // The logs are short of space, and the team has too few copies to release the member that needs
+  // them. Commit proxies refuse growth of its shards, which leaves that space to the other teams.
+  bool is_blocking_trim = false;
   CIRRUS_STORED_FIELDS((1, id), (2, created_version), (3, members), (4, is_full), (5, seed_version),
                        (6, unannounced_name), (10, restrictions), (11, seed_copy_id),
-                       (12, seed_row_version), (13, seed_fork_tenant_number));
+                       (12, seed_row_version), (13, seed_fork_tenant_number),
+                       (16, is_blocking_trim));
 
   const TeamMember* find_member(NodeId node) const;
 

@@ -142,6 +142,7 @@ const Machine& SimulatedCluster::add_machine(const MachineLayout& layout,
 
 void SimulatedCluster::install_node(Process& process, NodeSettings settings) {
   nodes_[process.get_name()] = std::move(settings);
+  process.get_device().log_read_bytes_per_second = options_.log_read_bytes_per_second;
   process.set_main(
       [this, &process](Runtime& runtime) { return run_node_process(runtime, process); });
 }

@@ -9,6 +9,10 @@
 namespace cirrus {
 namespace {
 
+constexpr Version kFirstSearchSpan = 2 * kVersionsPerSecond;
+constexpr Duration kSearchStallTimeout = 500ms;
+constexpr Version kMaxLagVersions = kVersionsPerSecond;
+
 Task<> wait_until_reached(MonotonicValue& position, Version version) {
   co_await position.wait_until_at_least(version);
 }
@@ -20,20 +24,103 @@ struct MetadataFollower::FoundSnapshot {
   Version timeline = 0;
 };
 
-MetadataFollower::MetadataFollower(rpc::Transport& transport, ViewHolder& views)
-    : transport_(transport), views_(views), tasks_(transport.get_runtime().get_scheduler()) {
+MetadataFollower::MetadataFollower(rpc::Transport& transport, ViewHolder& views,
+                                   std::optional<Version> known_version)
+    : transport_(transport),
+      views_(views),
+      known_version_(known_version),
+      tasks_(transport.get_runtime().get_scheduler()) {
   tasks_.spawn(follow_streams());
 }
 
+// The logs may retain hours of deltas, so a follower without metadata first searches their end for
+// a snapshot. It reads from their beginning only if that search fails or stalls.
 Task<> MetadataFollower::follow_streams() {
+  co_await views_.wait_for_generation(0);
+  while (true) {
+    const Future<bool> search_end;
+    std::optional<FoundSnapshot> found;
+    std::optional<Error> error;
+    co_await race(store_result(wait_for_recent_snapshot(search_end), found),
+                  store_result(follow_after_search(search_end), error));
+    if (!error.has_value()) {
+      if (found->snapshot.version > position_.get()) adopt_snapshot(*std::move(found));
+      error = co_await follow_until_diverged();
+    }
+    discard_metadata(*error);
+  }
+}
+
+Task<Error> MetadataFollower::follow_until_diverged() {
   while (true) {
     Result<FoundSnapshot> found = co_await follow_deltas();
-    if (!found.is_ok()) {
-      discard_metadata(found.get_error());
-    } else if (found->snapshot.version > position_.get()) {
-      adopt_snapshot(*std::move(found));
-    }
+    CIRRUS_CO_RETURN_IF_ERROR(found);
+    if (found->snapshot.version > position_.get()) adopt_snapshot(*std::move(found));
   }
+}
+
+Task<Error> MetadataFollower::follow_after_search(Future<bool> search_end) {
+  for (std::optional<uint64_t> count; std::exchange(count, batch_count_) != batch_count_;) {
+    if (co_await search_end.wait(kSearchStallTimeout)) break;
+  }
+  co_return co_await follow_until_diverged();
+}
+
+// Returns only with a snapshot after the position.
+Task<MetadataFollower::FoundSnapshot> MetadataFollower::wait_for_recent_snapshot(
+    Future<bool> search_end) {
+  Result<FoundSnapshot> found = co_await find_recent_snapshot();
+  if (found.is_ok() && found->snapshot.version > position_.get()) co_return *std::move(found);
+  search_end.set_value(true);
+  co_await sleep_forever();
+  fail_assertion(__FILE__, __LINE__, "sleep_forever() does not return");
+}
+
+// Reads a suffix of the snapshot stream, and doubles it until it has a complete snapshot.
+Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::find_recent_snapshot() {
+  const std::shared_ptr<const ClusterView> view = views_.get();
+  const ClusterState& state = view->state;
+  // The metadata from before a reset may be the only source of the tenants' names.
+  if (std::ranges::any_of(state.generations, &Generation::resets_metadata))
+    co_return make_error(ErrorCode::unavailable, "a listed generation resets the metadata");
+  Version end_version = known_version_.value_or(0);
+  if (!known_version_.has_value()) {
+    StreamCursor cursor = open_snapshot_stream(view->get_generation().begin_version);
+    const Result<CursorBatch> first = co_await read_batch(cursor);
+    CIRRUS_CO_RETURN_IF_ERROR(first);
+    end_version = first->batch.known_committed_version;
+  }
+  Result<FoundSnapshot> found = Error{ErrorCode::end_of_stream, {}};
+  const Version min_position = state.generations.front().begin_version;
+  for (Version span = kFirstSearchSpan, position = end_version;
+       found.has_error(ErrorCode::end_of_stream) &&
+       position > std::max(min_position, position_.get());) {
+    // The logs of an earlier generation may be gone, so each step stays within one.
+    const Version begin_version =
+        std::prev(
+            std::ranges::lower_bound(state.generations, position, {}, &Generation::begin_version))
+            ->begin_version;
+    position = std::max(begin_version, state.subtract_service_versions(end_version, span));
+    if (position > begin_version) span *= 2;
+    StreamCursor cursor = open_snapshot_stream(position);
+    found = co_await read_snapshot(cursor, end_version);
+  }
+  co_return found;
+}
+
+StreamCursor MetadataFollower::open_snapshot_stream(Version position) {
+  return {transport_,
+          views_,
+          kMetadataSnapshotStream,
+          position,
+          {.is_committed_only = true, .skips_trimmed_versions = true, .first_node = log_node_}};
+}
+
+Task<Result<CursorBatch>> MetadataFollower::read_batch(StreamCursor& cursor) {
+  Result<CursorBatch> next = co_await cursor.read_next();
+  log_node_ = cursor.get_last_node();
+  if (next.is_ok()) ++batch_count_;
+  co_return next;
 }
 
 FormerMetadata MetadataFollower::get_last_known_metadata() const {
@@ -104,6 +191,7 @@ Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::follow_deltas() 
   StreamCursor cursor(transport_, views_, kMetadataDeltaStream, position_.get(),
                       {.is_committed_only = true,
                        .fails_at_first_trim = true,
+                       .first_node = log_node_,
                        .timeline = std::exchange(loaded_timeline_, std::nullopt)});
   std::optional<Error> error;
   std::optional<Result<FoundSnapshot>> found;
@@ -119,7 +207,7 @@ Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::follow_deltas() 
 // Returns the error that ends the cursor, or that of an undecodable entry.
 Task<Error> MetadataFollower::apply_deltas(StreamCursor& cursor) {
   while (true) {
-    const Result<CursorBatch> next = co_await cursor.read_next();
+    const Result<CursorBatch> next = co_await read_batch(cursor);
     CIRRUS_CO_RETURN_IF_ERROR(next);
     if (find_due_reset(*cursor.get_view(), next->batch.end_version) != nullptr) {
       co_return make_error(ErrorCode::stream_trimmed, "a recovery has reset the metadata");
@@ -132,6 +220,8 @@ Task<Error> MetadataFollower::apply_deltas(StreamCursor& cursor) {
       co_return status.get_error();
     }
     position_.advance_to(next->batch.end_version);
+    is_lagging_ = position_.get() < cursor.get_view()->state.subtract_service_versions(
+                                        next->batch.known_committed_version, kMaxLagVersions);
   }
 }
 
@@ -151,8 +241,7 @@ Status MetadataFollower::apply_entry(const StreamEntry& entry) {
 // Returns a retained snapshot after `position`, and waits for one if there is none yet.
 Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::find_snapshot(Version position) {
   CIRRUS_PROBE("metadata follower bootstraps from a snapshot");
-  StreamCursor cursor(transport_, views_, kMetadataSnapshotStream, position,
-                      {.is_committed_only = true, .skips_trimmed_versions = true});
+  StreamCursor cursor = open_snapshot_stream(position);
   std::optional<Result<FoundSnapshot>> found;
   std::optional<Result<FoundSnapshot>> found_after_gap;
   co_await race(store_result(read_snapshot(cursor), found),
@@ -175,12 +264,13 @@ Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::find_snapshot_af
   co_return *std::move(found);
 }
 
-Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::read_snapshot(
-    StreamCursor& cursor) {
+// Fails with end_of_stream if no snapshot is complete at `end_version`.
+Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::read_snapshot(StreamCursor& cursor,
+                                                                              Version end_version) {
   SnapshotAssembler assembler;
   std::optional<Snapshot> newest;
   while (!newest.has_value()) {
-    const Result<CursorBatch> next = co_await cursor.read_next();
+    const Result<CursorBatch> next = co_await read_batch(cursor);
     CIRRUS_CO_RETURN_IF_ERROR(next);
     for (const StreamEntry& entry : next->batch.entries) {
       Result<std::optional<Snapshot>> snapshot = assembler.add_entry(entry.version, entry.payload);
@@ -197,6 +287,8 @@ Task<Result<MetadataFollower::FoundSnapshot>> MetadataFollower::read_snapshot(
     if (reset != nullptr && !newest.has_value()) {
       newest = make_reset_snapshot(reset->recovery_version, reset->start_version);
     }
+    if (!newest.has_value() && next->batch.end_version >= end_version)
+      co_return Error{ErrorCode::end_of_stream, {}};
   }
   const HistoryPoint point =
       cursor.get_view()->state.history.locate_version(newest->version, kMetadataDeltaStream);

@@ -82,6 +82,7 @@ class StreamCursor::Implementation {
     send_demand();
   }
 
+  NodeId get_last_node() const { return last_node_; }
   const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
 
  private:
@@ -205,7 +206,8 @@ class StreamCursor::Implementation {
     }
     const LogGroup& group = get_log_group(*std::prev(next));
     const RoleInstance& replica =
-        failover_.choose_replica(group.replicas, generations.back(), runtime_.get_time());
+        failover_.choose_replica(group.replicas, generations.back(), runtime_.get_time(),
+                                 std::exchange(options_.first_node, 0));
 
     SubscribeRequest request{.stream = stream_,
                              .position = position_,
@@ -244,6 +246,7 @@ class StreamCursor::Implementation {
       return std::nullopt;
     }
     failover_.record_success(subscription_->node);
+    last_node_ = subscription_->node;
     subscription_->due_time = runtime_.get_time() + get_heartbeat_interval();
     const bool is_news =
         item->end_version > position_ || item->known_committed_version > known_committed_version_;
@@ -288,6 +291,7 @@ class StreamCursor::Implementation {
   Version known_committed_version_;
   uint64_t last_subscription_id_;  // Starts at a random value, which also seeds the failover.
   ReplicaFailover failover_;
+  NodeId last_node_ = options_.first_node;
   Condition replica_failed_;
   Instant retry_time_;
   StreamDemand demand_;
@@ -312,6 +316,8 @@ bool StreamCursor::mark_committed(const HistoryPoint& point) {
 }
 
 void StreamCursor::set_demand(StreamDemand demand) { implementation_->set_demand(demand); }
+
+NodeId StreamCursor::get_last_node() const { return implementation_->get_last_node(); }
 
 const std::shared_ptr<const ClusterView>& StreamCursor::get_view() const {
   return implementation_->get_view();

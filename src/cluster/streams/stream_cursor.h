@@ -26,6 +26,8 @@ struct StreamCursorOptions {
   bool reports_demand = false;
   // The reader's own node. A replica on it is tried first.
   NodeId local_node = 0;
+  // A replica on this node gets the first subscription, and has no precedence afterwards.
+  NodeId first_node = 0;
   // The timeline of the initial position, if it was not read under the current view.
   std::optional<Version> timeline;
   // If the log group of the cursor's stream has all of these, the cursor requests all its streams.
@@ -64,6 +66,9 @@ class StreamCursor {
   // Tells the log what it does not know yet of `demand`, if it has paused the stream. Call it after
   // each batch has been applied, and whenever the demand grows. Requires: `reports_demand`.
   void set_demand(StreamDemand demand);
+
+  // The node that has sent the last batch; initially `first_node`.
+  NodeId get_last_node() const;
 
   // The view under which the last batch was read.
   const std::shared_ptr<const ClusterView>& get_view() const;

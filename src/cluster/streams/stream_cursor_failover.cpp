@@ -37,12 +37,13 @@ bool is_answer_of_node(ErrorCode code) {
 }  // namespace
 
 const RoleInstance& ReplicaFailover::choose_replica(const std::vector<RoleInstance>& replicas,
-                                                    const Generation& current, Instant now) {
+                                                    const Generation& current, Instant now,
+                                                    NodeId first_node) {
   replica_count_ = replicas.size();
   const auto get_node = [](const RoleInstance& replica) { return replica.node.id; };
   const auto get_rank = [&](const RoleInstance& replica) {
     const NodeId node = replica.node.id;
-    return std::tuple(node != local_node_, !has_log_on(current, node),
+    return std::tuple(node != first_node, node != local_node_, !has_log_on(current, node),
                       Random(seed_ ^ node).draw_bits());
   };
   std::vector<std::reference_wrapper<const RoleInstance>> untried_replicas;

@@ -17,10 +17,10 @@ class ReplicaFailover {
       : local_node_(local_node), seed_(seed), fails_at_first_trim_(fails_at_first_trim) {}
 
   // Among the replicas not tried in this round, prefers one that has not been unreachable, then
-  // the local one, and then one whose node also has a log of `current`. Another may have caused the
-  // recovery.
+  // that on `first_node`, then the local one, and then one whose node also has a log of `current`.
+  // Another may have caused the recovery.
   const RoleInstance& choose_replica(const std::vector<RoleInstance>& replicas,
-                                     const Generation& current, Instant now);
+                                     const Generation& current, Instant now, NodeId first_node = 0);
 
   // Records that `node` sent an item.
   void record_success(NodeId node);

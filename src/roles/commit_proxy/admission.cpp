@@ -283,6 +283,12 @@ Status Admission::check_team(const TenantInfo& tenant, BytesView key) const {
                       "machine",
                       team->id, escape_bytes(key));
   }
+  if (team != nullptr && team->is_blocking_trim) {
+    return make_error(ErrorCode::disk_full,
+                      "a log's disk is almost full, and storage team {}, which holds key {}, has "
+                      "too few copies for a trim; start its members or add a machine",
+                      team->id, escape_bytes(key));
+  }
   if (team != nullptr && team->is_restricted(tenant.id)) {
     return make_error(ErrorCode::disk_full,
                       "storage team {}, which holds key {}, is almost full, and tenant \"{}\" has "

@@ -44,8 +44,9 @@ std::vector<TeamId> list_written_teams(const Metadata& metadata, const CommitReq
 }
 
 bool has_full_team(const Metadata& metadata) {
-  return std::ranges::any_of(metadata.get_teams(),
-                             [](const auto& entry) { return entry.second.refuses_any_growth(); });
+  return std::ranges::any_of(metadata.get_teams(), [](const auto& entry) {
+    return entry.second.refuses_any_growth() || entry.second.is_blocking_trim;
+  });
 }
 
 bool refuses_growth(const Metadata& metadata, TeamId team_id, TenantId tenant) {

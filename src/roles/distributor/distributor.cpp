@@ -126,8 +126,10 @@ class Distributor final : public Role {
       return plan_team_changes(metadata, health_table_, next_ids, random);
     });
     co_await commit_plan([this](const Metadata& metadata) {
-      return plan_retention_changes(metadata, health_table_,
-                                    context_.views.get()->is_log_space_low);
+      const ClusterView& view = *context_.views.get();
+      return plan_retention_changes(
+          metadata, health_table_, view.is_log_space_low,
+          view.state.get_service_seconds(context_.metadata.get_position()));
     });
     co_await commit_plan([this](const Metadata& metadata) {
       return shard_planner_.plan(metadata, health_table_, mover_.list_held_ranges(metadata));

@@ -74,6 +74,28 @@ Duration NodeHealthTable::get_time_since_stall(NodeId id) const {
   return now_ - std::max(nodes_.at(id).last_stall_time, now_ - kMaxTimeSinceStall);
 }
 
+bool NodeHealthTable::is_log_shortage_near() const {
+  // An open log pauses growth at half of this factor, with the same limit; see SpaceGauge.
+  constexpr int64_t kLogSizeFactor = 6;
+  constexpr int64_t kMaxCountedLogBytes = 512 * kMebibyte;
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    const NodeStatus& status = entry.second.status;
+    if (!status.is_alive) return false;
+    const NodeReport& report = status.report;
+    const DiskSpaceTable::WorkingSpace& space = disk_space_.get_working_space(report.node.id);
+    const int64_t log_bytes = space.log_bytes;
+    const int64_t reserved_bytes = get_reserved_bytes(report);
+    if (space.has_open_log) {
+      return std::cmp_less(
+          report.disk_space.available_bytes,
+          reserved_bytes + kLogSizeFactor * std::min(log_bytes, kMaxCountedLogBytes));
+    }
+    // Closed logs do not grow, and matter only if their size decides the verdict.
+    return report.storage.has_value() && is_disk_full(report, /*was_full=*/true) &&
+           log_bytes > reserved_bytes / 16 && get_usable_bytes(report) + log_bytes >= 0;
+  });
+}
+
 // A suspect may be unable to read the logs, and only a trim then makes it copy a teammate.
 Duration NodeHealthTable::get_trim_hold_timeout(NodeId id, bool is_log_space_low) const {
   // A member that only fails to fetch keeps flushing, so its release would free no log space.

@@ -83,6 +83,8 @@ class NodeHealthTable {
     return get_unhealthy_duration(id) > options_.trim_hold_timeout + options_.failure_timeout;
   }
 
+  // Whether the logs on some disk will soon pause growth, or make its storage nodes full.
+  bool is_log_shortage_near() const;
   // For how long the logs retain the stream of the unhealthy node.
   Duration get_trim_hold_timeout(NodeId id, bool is_log_space_low) const;
 

@@ -71,6 +71,9 @@ class DiskLogHost final : public LogHost {
       const Status status = co_await reopen_log(id);
       CIRRUS_CO_RETURN_IF_ERROR(status);
     }
+    // The next recovery fences the newest log.
+    for (auto entry = logs_.rbegin(); entry != logs_.rend(); ++entry)
+      entry->second->start_verification(verification_schedule_);
     tasks_.spawn(follow_views());
     tasks_.spawn(confirm_retirements());
     co_return Status();
@@ -156,7 +159,7 @@ class DiskLogHost final : public LogHost {
     const LogDirectory directory = get_directory(id);
     Task<Result<ScannedLog>> scan = run_when_space_permits(
         runtime_, DiskLane::log_background, [directory, extent_bytes = options_.extent_bytes] {
-          return scan_log(directory, extent_bytes);
+          return scan_log_tail(directory, extent_bytes);
         });
     Result<ScannedLog> scanned = co_await std::move(scan);
     if (scanned.has_error(ErrorCode::file_not_found)) {
@@ -353,7 +356,9 @@ class DiskLogHost final : public LogHost {
       const LogId id = position->first;
       if (id.generation >= view->get_generation().id) break;
       if (is_listed(*view, id) || must_await_storage(*view, id)) {
-        (position++)->second->fence();
+        LogServer& log = *(position++)->second;
+        log.fence();
+        if (is_listed(*view, id)) log.write_seal();
         continue;
       }
       position = remove_log(position);
@@ -407,6 +412,9 @@ class DiskLogHost final : public LogHost {
   RoleContext context_;
   Runtime& runtime_;
   LogOptions options_;
+  VerificationSchedule verification_schedule_{.has_open_log = [this] {
+    return std::ranges::any_of(logs_, [](const auto& entry) { return !entry.second->is_fenced(); });
+  }};
   LogMap logs_;
   std::map<LogId, Generation> generations_;
   // The logs whose retirement storage has not confirmed.

@@ -38,28 +38,46 @@ std::optional<LogId> parse_log_name(std::string_view name) {
   return LogId{*generation, *service};
 }
 
+// Requires: `extent` has versions after `version`, whose frame ends at `offset`.
+Result<FrameInfo> read_next_frame(FrameReader& reader, const Extent& extent, uint64_t offset,
+                                  Version version) {
+  Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
+  CIRRUS_RETURN_IF_ERROR(found);
+  if (!found->has_value()) {
+    return make_error(ErrorCode::data_corrupt, "no valid frame is at offset {}", offset);
+  }
+  FrameInfo& frame = **found;
+  if (frame.directory.previous_version != version) {
+    return make_error(ErrorCode::data_corrupt,
+                      "the frame at offset {} has previous_version {}; expected {}", offset,
+                      frame.directory.previous_version, version);
+  }
+  if (frame.directory.last_version > extent.last_version) {
+    return make_error(ErrorCode::data_corrupt,
+                      "the frame at offset {} has last_version {}; expected at most {}", offset,
+                      frame.directory.last_version, extent.last_version);
+  }
+  return std::move(frame);
+}
+
 Status read_extent(FrameReader reader, const Extent& extent, const EntryQuery& query,
                    std::vector<LogEntry>& entries) {
   const Version end_version = std::min(extent.last_version, query.end_version);
   uint64_t offset = extent.begin_offset;
   for (Version version = extent.previous_version; version < end_version;) {
-    const Result<std::optional<FrameInfo>> found = reader.read_frame_info(offset);
+    const Result<FrameInfo> found = read_next_frame(reader, extent, offset, version);
     CIRRUS_RETURN_IF_ERROR(found);
-    if (!found->has_value()) {
-      return make_error(ErrorCode::data_corrupt, "no valid frame is at offset {}", offset);
-    }
-    const FrameInfo& frame = **found;
-    if (frame.directory.previous_version != version) {
-      return make_error(ErrorCode::data_corrupt,
-                        "the frame at offset {} has previous_version {}; expected {}", offset,
-                        frame.directory.previous_version, version);
-    }
+    const FrameInfo& frame = *found;
     version = frame.directory.last_version;
     if (version > query.position)
       CIRRUS_RETURN_IF_ERROR(reader.read_entries(frame, query, entries));
     offset = frame.end_offset;
   }
   return {};
+}
+
+size_t get_readahead_bytes(const Extent& extent) {
+  return std::min<size_t>(kReadaheadBytes, extent.end_offset - extent.begin_offset);
 }
 
 }  // namespace
@@ -165,6 +183,14 @@ Status LogDirectory::write_manifest(const LogManifest& manifest) const {
   return write_record_file(*file_system_, get_manifest_path(), manifest);
 }
 
+Status LogDirectory::write_seal(const LogSeal& seal) const {
+  return write_record_file(*file_system_, get_seal_path(), seal);
+}
+
+Result<LogSeal> LogDirectory::read_seal() const {
+  return read_record_file<LogSeal>(*file_system_, get_seal_path());
+}
+
 Result<bool> LogDirectory::has_plain_values() const {
   const Result<std::vector<std::string>> names = file_system_->list_directory(path_);
   CIRRUS_RETURN_IF_ERROR(names);
@@ -240,20 +266,49 @@ Result<EntryPage> LogDirectory::read_entries(const ReadPlan& plan, const EntryQu
     const Result<std::unique_ptr<File>> file = open_segment(extent.segment_number);
     CIRRUS_RETURN_IF_ERROR(file);
     const size_t old_count = page.entries.size();
-    const size_t readahead_bytes =
-        std::min<size_t>(kReadaheadBytes, extent.end_offset - extent.begin_offset);
     const Status status =
-        read_extent({**file, get_segment_key(extent.segment_number), readahead_bytes}, extent,
-                    query, page.entries);
-    if (!status.is_ok()) {
-      return make_error(status.get_error().code, "{}: {}", get_segment_path(extent.segment_number),
-                        status.get_error().message);
-    }
+        read_extent({**file, get_segment_key(extent.segment_number), get_readahead_bytes(extent)},
+                    extent, query, page.entries);
+    if (!status.is_ok()) return make_segment_error(extent.segment_number, status.get_error());
     for (size_t index = old_count; index < page.entries.size(); ++index) {
       page_bytes += sizeof(LogEntry) + page.entries[index].payload.size();
     }
   }
   return page;
+}
+
+FrameSequence LogDirectory::read_frames(const Extent& extent, size_t max_bytes,
+                                        bool should_verify_chunks) const {
+  const Result<std::unique_ptr<File>> file = open_segment(extent.segment_number);
+  if (!file.is_ok()) return {.status = file.get_error()};
+  FrameReader reader(**file, get_segment_key(extent.segment_number), get_readahead_bytes(extent));
+  uint64_t offset = extent.begin_offset;
+  Version version = extent.previous_version;
+  const auto read_frame = [&]() -> Result<FrameInfo> {
+    Result<FrameInfo> frame = read_next_frame(reader, extent, offset, version);
+    if (frame.is_ok() && should_verify_chunks) CIRRUS_RETURN_IF_ERROR(reader.verify_chunks(*frame));
+    return frame;
+  };
+  FrameSequence sequence;
+  while (version < extent.last_version && offset - extent.begin_offset < max_bytes) {
+    Result<FrameInfo> frame = read_frame();
+    if (frame.has_error(ErrorCode::data_corrupt)) {
+      reader.discard_cached_bytes();
+      frame = read_frame();
+    }
+    if (!frame.is_ok()) {
+      sequence.status = make_segment_error(extent.segment_number, frame.get_error());
+      break;
+    }
+    offset = frame->end_offset;
+    version = frame->directory.last_version;
+    sequence.frames.push_back(*std::move(frame));
+  }
+  return sequence;
+}
+
+Error LogDirectory::make_segment_error(uint64_t number, const Error& error) const {
+  return make_error(error.code, "{}: {}", get_segment_path(number), error.message);
 }
 
 }  // namespace cirrus::log_role

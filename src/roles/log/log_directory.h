@@ -32,6 +32,25 @@ struct LogManifest {
                 (5, has_end_marker), (6, generation));
 };
 
+// Written once a later generation is published. A restart then scans no segment of the log.
+struct LogSeal {
+  uint64_t last_segment_number = 0;
+  Version last_version = 0;
+  Version known_committed_version = 0;
+  // See ScannedLog.
+  Version last_seen_version = 0;
+  Version seen_committed_version = 0;
+  uint64_t end_offset = 0;  // Of the last frame.
+  CIRRUS_FIELDS((1, last_segment_number), (2, last_version), (3, known_committed_version),
+                (4, last_seen_version), (5, seen_committed_version), (6, end_offset));
+};
+
+// The intact frames at the beginning of an extent, and the error that has ended them, if any.
+struct FrameSequence {
+  std::vector<FrameInfo> frames;
+  Status status;
+};
+
 // The files of one log. Every operation blocks; Disk jobs hold copies of this handle.
 class LogDirectory {
  public:
@@ -59,11 +78,13 @@ class LogDirectory {
   // are durable. No other file would show the loss of the last segment.
   Status write_reached_version(Version version) const;
   Status write_manifest(const LogManifest& manifest) const;
+  Status write_seal(const LogSeal& seal) const;
   Result<std::shared_ptr<File>> create_segment(uint64_t number) const;
   Status remove_segment(uint64_t number) const;
   Status rename_segment(uint64_t old_number, uint64_t new_number) const;
 
   Result<LogManifest> read_manifest() const;
+  Result<LogSeal> read_seal() const;
   // Whether the log has kPlainValuesFileName.
   Result<bool> has_plain_values() const;
   // Requires: the manifest is absent. Returns false if it has been lost.
@@ -78,6 +99,11 @@ class LogDirectory {
   Result<EntryPage> read_entries(const ReadPlan& plan, const EntryQuery& query,
                                  size_t max_bytes) const;
 
+  // Reads the frames of `extent` until they span `max_bytes`. A frame counts as invalid only if a
+  // second read from the device agrees.
+  FrameSequence read_frames(const Extent& extent, size_t max_bytes,
+                            bool should_verify_chunks) const;
+
  private:
   // Returns the numbers that follow `prefix` in file names, in ascending order.
   Result<std::vector<uint64_t>> list_numbers(std::string_view prefix) const;
@@ -88,6 +114,8 @@ class LogDirectory {
   // write_manifest() renames this file, which ends the recruitment atomically.
   std::string get_temporary_manifest_path() const { return get_manifest_path() + ".tmp"; }
   std::string get_manifest_path() const { return path_ + "/manifest"; }
+  std::string get_seal_path() const { return path_ + "/seal"; }
+  Error make_segment_error(uint64_t number, const Error& error) const;
 
   FileSystem* file_system_;
   LogId id_;

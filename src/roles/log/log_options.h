@@ -50,6 +50,10 @@ struct LogOptions {
   // sequencer's rate of messages.
   Duration report_interval_per_group = 250us;
 
+  // A restarted log verifies all but its tail in the background. For this long, its reply to a
+  // fence waits for the result.
+  Duration verification_wait = 250ms;
+
   Duration health_check_interval = 250ms;
   // The log reports a failure after waiting this long for a missing record, or for the sequencer.
   Duration gap_timeout = 2s;

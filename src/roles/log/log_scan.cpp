@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 #include <utility>
 
 #include "base/probe.h"
@@ -10,6 +11,22 @@ namespace cirrus::log_role {
 namespace {
 
 constexpr size_t kScanReadaheadBytes = 1 * kMebibyte;
+
+// What the first frame tells of a segment.
+struct SegmentHead {
+  uint64_t number = 0;
+  uint64_t file_bytes = 0;
+  Version previous_version = 0;
+};
+
+// The files of a log other than its segments' content.
+struct LogFiles {
+  Result<LogManifest> manifest;
+  std::optional<Version> trim_point;
+  std::optional<Version> reached_version;
+  std::vector<uint64_t> segment_numbers;
+  bool has_plain_values = false;
+};
 
 class LogScanner {
  public:
@@ -30,6 +47,34 @@ class LogScanner {
     if (has_frames.is_ok() && !*has_frames) log_.unused_segments.push_back(number);
     has_empty_first_segment_ |= log_.index.is_empty();
     return {};
+  }
+
+  // Stands for the scan of the log's last segments.
+  void apply_seal(const LogSeal& seal, size_t extent_bytes) {
+    log_.index = SegmentIndex(seal.last_version, extent_bytes);
+    log_.index.record_committed_version(seal.known_committed_version);
+    log_.last_seen_version = seal.last_seen_version;
+    log_.seen_committed_version = seal.seen_committed_version;
+    log_.is_sealed = true;
+  }
+
+  // Whether the scanned frames include all versions above their known committed version.
+  bool has_whole_tail() const {
+    const SegmentIndex& index = log_.index;
+    return !index.is_empty() && index.get_trimmed_version() <= index.get_known_committed_version();
+  }
+
+  // Adds the segments that precede the scanned ones.
+  void prepend_segments(std::span<const SegmentHead> heads) {
+    if (!heads.empty()) log_.unverified_version = log_.index.get_trimmed_version();
+    for (size_t count = heads.size(); count > 0; --count) {
+      const SegmentHead& head = heads[count - 1];
+      if (head.previous_version >= log_.index.get_trimmed_version()) {
+        return record_damage(make_error(ErrorCode::data_corrupt, "segment {:x} follows version {}",
+                                        head.number, head.previous_version));
+      }
+      log_.index.prepend_unindexed_segment(head.number, head.file_bytes, head.previous_version);
+    }
   }
 
   // For a log that has not recorded its trims. No trim leaves an empty segment before the frames.
@@ -56,7 +101,10 @@ class LogScanner {
     }
   }
 
-  ScannedLog finish_scan(const Result<LogManifest>& manifest) && {
+  ScannedLog finish_scan(const LogFiles& files) && {
+    const Result<LogManifest>& manifest = files.manifest;
+    check_end(manifest.is_ok() ? *manifest : LogManifest(), files.reached_version);
+    log_.has_plain_values = files.has_plain_values;
     record_damage(manifest.is_ok() ? check_coverage() : manifest.to_status());
     if (manifest.is_ok()) {
       log_.start_version = manifest->start_version;
@@ -166,9 +214,7 @@ class LogScanner {
   Status truncation_;
 };
 
-}  // namespace
-
-Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) {
+Result<LogFiles> read_log_files(const LogDirectory& directory) {
   const Result<LogManifest> manifest = directory.read_manifest();
   if (manifest.has_error(ErrorCode::file_not_found)) {
     const Result<bool> is_unfinished = directory.is_recruitment_unfinished();
@@ -183,19 +229,101 @@ Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) 
   CIRRUS_RETURN_IF_ERROR(reached_version);
   const Result<std::vector<uint64_t>> numbers = directory.list_segments();
   CIRRUS_RETURN_IF_ERROR(numbers);
-
-  const Version begin_version = manifest.is_ok() ? manifest->begin_version : 0;
-  LogScanner scanner(directory, trim_point->value_or(begin_version), extent_bytes);
-  for (const uint64_t number : *numbers) CIRRUS_RETURN_IF_ERROR(scanner.scan_segment(number));
-  if (!trim_point->has_value() && manifest.is_ok() && !manifest->has_trim_marker) {
-    scanner.infer_trim_point();
-  }
-  scanner.check_end(manifest.is_ok() ? *manifest : LogManifest(), *reached_version);
   const Result<bool> has_plain_values = directory.has_plain_values();
   CIRRUS_RETURN_IF_ERROR(has_plain_values);
-  ScannedLog log = std::move(scanner).finish_scan(manifest);
-  log.has_plain_values = *has_plain_values;
-  return log;
+  return LogFiles{manifest, *trim_point, *reached_version, *numbers, *has_plain_values};
+}
+
+Result<ScannedLog> scan_all_segments(const LogDirectory& directory, const LogFiles& files,
+                                     size_t extent_bytes) {
+  const Result<LogManifest>& manifest = files.manifest;
+  const Version begin_version = manifest.is_ok() ? manifest->begin_version : 0;
+  LogScanner scanner(directory, files.trim_point.value_or(begin_version), extent_bytes);
+  for (const uint64_t number : files.segment_numbers)
+    CIRRUS_RETURN_IF_ERROR(scanner.scan_segment(number));
+  if (!files.trim_point.has_value() && manifest.is_ok() && !manifest->has_trim_marker) {
+    scanner.infer_trim_point();
+  }
+  return std::move(scanner).finish_scan(files);
+}
+
+// Returns nothing if the segment does not begin with a frame header.
+Result<std::optional<SegmentHead>> read_segment_head(const LogDirectory& directory,
+                                                     uint64_t number) {
+  const Result<std::unique_ptr<File>> file = directory.open_segment(number);
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Result<uint64_t> file_bytes = (*file)->get_size();
+  CIRRUS_RETURN_IF_ERROR(file_bytes);
+  FrameReader reader(**file, directory.get_segment_key(number), kFrameAlignment);
+  Result<std::optional<FrameInfo>> frame = reader.read_frame_info(0);
+  if (frame.is_ok() && !frame->has_value()) {
+    reader.discard_cached_bytes();
+    frame = reader.read_frame_info(0);
+  }
+  CIRRUS_RETURN_IF_ERROR(frame);
+  if (!frame->has_value()) return std::nullopt;
+  return SegmentHead{number, *file_bytes, (*frame)->directory.previous_version};
+}
+
+// Returns the heads of the segments that precede the spare ones. Returns none if a read fails, or
+// if a segment without a head precedes one with a head.
+std::vector<SegmentHead> read_segment_heads(const LogDirectory& directory, const LogFiles& files) {
+  std::vector<SegmentHead> heads;
+  for (const uint64_t number : files.segment_numbers) {
+    const Result<std::optional<SegmentHead>> head = read_segment_head(directory, number);
+    if (!head.is_ok()) return {};
+    if (!head->has_value()) continue;
+    if (number != files.segment_numbers[heads.size()]) return {};
+    heads.push_back(**head);
+  }
+  return heads;
+}
+
+// Requires: the log has a manifest and both markers. The end marker then shows whether any segment
+// after `heads` has had a frame.
+Result<ScannedLog> scan_last_segments(const LogDirectory& directory, const LogFiles& files,
+                                      std::span<SegmentHead> heads, size_t extent_bytes) {
+  const Result<LogSeal> seal = directory.read_seal();
+  const bool is_sealed = seal.is_ok() && seal->last_segment_number == heads.back().number;
+  if (is_sealed) heads.back().file_bytes = seal->end_offset;
+  for (size_t scan_count = is_sealed ? 0 : 1;;
+       scan_count = std::min(2 * scan_count, heads.size())) {
+    LogScanner scanner(directory, files.trim_point.value_or(0), extent_bytes);
+    if (is_sealed) scanner.apply_seal(*seal, extent_bytes);
+    for (const SegmentHead& head : heads.last(scan_count))
+      CIRRUS_RETURN_IF_ERROR(scanner.scan_segment(head.number));
+    if (!is_sealed && scan_count < heads.size() && !scanner.has_whole_tail()) continue;
+    scanner.prepend_segments(heads.first(heads.size() - scan_count));
+    return std::move(scanner).finish_scan(files);
+  }
+}
+
+}  // namespace
+
+Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes) {
+  const Result<LogFiles> files = read_log_files(directory);
+  CIRRUS_RETURN_IF_ERROR(files);
+  return scan_all_segments(directory, *files, extent_bytes);
+}
+
+Result<ScannedLog> scan_log_tail(const LogDirectory& directory, size_t extent_bytes) {
+  const Result<LogFiles> files = read_log_files(directory);
+  CIRRUS_RETURN_IF_ERROR(files);
+  const bool has_markers = files->manifest.is_ok() && files->manifest->has_end_marker &&
+                           files->trim_point.has_value() && files->reached_version.has_value();
+  std::vector<SegmentHead> heads =
+      has_markers ? read_segment_heads(directory, *files) : std::vector<SegmentHead>();
+  if (!heads.empty()) {
+    Result<ScannedLog> log = scan_last_segments(directory, *files, heads, extent_bytes);
+    CIRRUS_RETURN_IF_ERROR(log);
+    if (!log->damage.has_value()) {
+      const auto spare_numbers = std::span(files->segment_numbers).subspan(heads.size());
+      std::ranges::copy(spare_numbers, std::back_inserter(log->unused_segments));
+      return log;
+    }
+  }
+  CIRRUS_PROBE("a restarted log scans all of its segments");
+  return scan_all_segments(directory, *files, extent_bytes);
 }
 
 }  // namespace cirrus::log_role

@@ -23,6 +23,9 @@ struct ScannedLog {
   Version start_version = 0;             // 0 without a valid manifest.
   std::optional<Generation> generation;  // Of the manifest.
   bool has_plain_values = false;  // Whether a release before disk format 3 has written the log.
+  // The frames up to this version are in unindexed extents, and have not been verified.
+  Version unverified_version = 0;
+  bool is_sealed = false;
 };
 
 // Syncs and verifies the log's files. It blocks. A write starts only after the previous one is
@@ -41,5 +44,10 @@ struct ScannedLog {
 //
 // Also fails with unsupported_format, or with the error of a sync.
 Result<ScannedLog> scan_log(const LogDirectory& directory, size_t extent_bytes);
+
+// Like scan_log(), but it verifies only the segments with the versions that a recovery may have to
+// copy, or none if the log has a seal. Of the others it reads the first frame's directory. If any
+// of that shows damage, it returns the result of scan_log().
+Result<ScannedLog> scan_log_tail(const LogDirectory& directory, size_t extent_bytes);
 
 }  // namespace cirrus::log_role

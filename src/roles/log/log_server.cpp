@@ -113,23 +113,30 @@ Result<ConfirmOpenReply> LogServer::handle_confirm_open(const ConfirmOpenRequest
 Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest request) {
   fence();
   co_await store_->wait_for_last_write();
+  co_await store_->wait_for_verification(request.accepts_damaged_log
+                                             ? verification_deadline_ - context_.runtime.get_time()
+                                             : kNoTimeout);
   const bool is_damaged = store_->get_damage().has_value();
   if (is_damaged && !request.accepts_damaged_log) co_return *store_->get_damage();
-  co_return FenceReply{.durable_version = store_->get_durable_version(),
-                       .known_committed_version = store_->get_known_committed_version(),
+  const IntactPrefix prefix = store_->get_intact_prefix();
+  co_return FenceReply{.durable_version = prefix.last_version,
+                       .known_committed_version = prefix.known_committed_version,
                        .has_restarted = has_restarted_,
                        .is_damaged = is_damaged,
                        .last_seen_version = store_->get_last_seen_version(),
                        .seen_committed_version = store_->get_seen_committed_version(),
-                       .is_prefix_readable = store_->is_prefix_readable()};
+                       .is_prefix_readable = store_->is_prefix_readable(),
+                       .is_verification_pending = store_->is_verification_pending()};
 }
 
 void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message.version); }
 
-Result<LoggedStreams> LogServer::handle_list_streams(const ListStreamsRequest& /*request*/) {
-  if (store_->get_damage().has_value()) return LoggedStreams{store_->list_streams()};
-  return LoggedStreams{store_->list_streams(), store_->get_trimmed_version(),
-                       store_->get_durable_version()};
+Task<Result<LoggedStreams>> LogServer::handle_list_streams(ListStreamsRequest /*request*/) {
+  // The index lacks the streams of the frames that it has not read.
+  co_await store_->wait_for_verification();
+  if (store_->get_damage().has_value()) co_return LoggedStreams{store_->list_streams()};
+  co_return LoggedStreams{store_->list_streams(), store_->get_trimmed_version(),
+                          store_->get_durable_version()};
 }
 
 Task<Result<EntryPage>> LogServer::handle_read_tail(ReadTailRequest request) {
@@ -236,6 +243,29 @@ Task<> LogServer::request_early_persistence() {
       }
     }
   }
+}
+
+// Readers take precedence, and the commits of an open log keep half of the disk's time.
+Task<> LogServer::verify_frames(VerificationSchedule& schedule) {
+  constexpr Duration kYieldInterval = 25ms;
+  constexpr int kMaxYieldCount = 8;
+  if (!store_->is_verification_pending()) co_return;
+  Runtime& runtime = context_.runtime;
+  const Mutex::Guard guard = co_await schedule.mutex.lock();
+  while (store_->is_verification_pending()) {
+    for (int yield_count = 0; yield_count < kMaxYieldCount &&
+                              runtime.get_disk().get_stall_duration(DiskLane::log_background) > 0s;
+         ++yield_count) {
+      co_await sleep_for(kYieldInterval);
+    }
+    const Instant start_time = runtime.get_time();
+    co_await store_->verify_next_frames();
+    const Duration duration = runtime.get_time() - start_time;
+    if (schedule.has_open_log()) co_await sleep_for(std::min<Duration>(duration, 1s));
+  }
+  context_.health_changed.notify_all();
+  runtime.log(Severity::info, "log_verified", "generation {}, log {:x}, intact through version {}",
+              id_.generation, id_.service, store_->get_intact_prefix().last_version);
 }
 
 Task<> LogServer::monitor_chain() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -11,6 +12,12 @@
 
 namespace cirrus::log_role {
 
+// What the restarted logs of a node share while they verify their frames.
+struct VerificationSchedule {
+  Mutex mutex;  // One log verifies at a time.
+  std::function<bool()> has_open_log;
+};
+
 // One log of one generation. It is fenced exactly when its store is closed.
 class LogServer final : public Role {
  public:
@@ -20,6 +27,12 @@ class LogServer final : public Role {
             size_t group_count = 1);
 
   void fence();
+  bool is_fenced() const { return store_->is_closed(); }
+  // Requires: is_fenced().
+  void write_seal() { store_->write_seal(); }
+
+  // Verifies the frames that the restart has skipped. `schedule` must outlive this object.
+  void start_verification(VerificationSchedule& schedule) { tasks_.spawn(verify_frames(schedule)); }
 
   // Evicts durable entries down to `max_bytes`, and returns the remaining size.
   size_t shrink_cache(size_t max_bytes) {
@@ -47,7 +60,7 @@ class LogServer final : public Role {
   Result<ConfirmOpenReply> handle_confirm_open(const ConfirmOpenRequest& request);
   Task<Result<FenceReply>> handle_fence(FenceRequest request);
   void handle_trim(const TrimMessage& message);
-  Result<LoggedStreams> handle_list_streams(const ListStreamsRequest& request);
+  Task<Result<LoggedStreams>> handle_list_streams(ListStreamsRequest request);
   Task<Result<EntryPage>> handle_read_tail(ReadTailRequest request);
   Task<> handle_subscribe(SubscribeRequest request, rpc::StreamWriter<StreamBatch> writer);
 
@@ -61,6 +74,7 @@ class LogServer final : public Role {
   Task<> monitor_sequencer(rpc::Endpoint sequencer);
   Task<> monitor_chain();
   Task<> request_early_persistence();
+  Task<> verify_frames(VerificationSchedule& schedule);
 
   RoleContext context_;
   const LogOptions& options_;
@@ -68,6 +82,7 @@ class LogServer final : public Role {
   Version start_version_;
   bool has_restarted_;
   size_t group_count_;
+  Instant verification_deadline_ = context_.runtime.get_time() + options_.verification_wait;
   std::unique_ptr<LogStore> store_;
   ReorderBuffer reorder_buffer_;
   Subscriptions subscriptions_;
@@ -82,6 +97,7 @@ class LogServer final : public Role {
 
   rpc::Service service_;
   TaskGroup open_tasks_;  // Cancelled by fence().
+  TaskGroup tasks_{context_.runtime.get_scheduler()};
 };
 
 }  // namespace cirrus::log_role

@@ -3,13 +3,9 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "protocol/disk_format_2.h"
 
 namespace cirrus::log_role {
 namespace {
-
-// One read job scans at most this many times the size of a batch.
-constexpr size_t kScanBytesPerBatchByte = 16;
 
 // Refused commits still cause empty records. Without a pause between frames, their padding would
 // use up the last space before the read window has passed and permits a trim.
@@ -43,6 +39,9 @@ LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirecto
       damage_(std::move(scanned.damage)),
       is_closed_(true),
       has_plain_values_(scanned.has_plain_values),
+      is_sealed_(scanned.is_sealed),
+      is_verification_pending_(scanned.unverified_version > 0),
+      unverified_version_(scanned.unverified_version),
       trim_point_(scanned.trim_point),
       last_seen_version_(scanned.last_seen_version),
       seen_committed_version_(scanned.seen_committed_version),
@@ -84,6 +83,30 @@ void LogStore::close() {
 
 Task<> LogStore::wait_for_last_write() {
   if (durable_version_.get() < last_version_) co_await writes_ended_.wait();
+}
+
+void LogStore::write_seal() {
+  CIRRUS_ASSERT(is_closed_);
+  if (!std::exchange(is_sealed_, true)) tasks_.spawn(run_seal_write());
+}
+
+Task<> LogStore::run_seal_write() {
+  co_await wait_for_last_write();
+  if (damage_.has_value() || index_.is_empty()) co_return;
+  const Version last_version = index_.get_last_version();
+  const Extent& last_extent = *index_.find_extent(last_version - 1);
+  const LogSeal seal{last_extent.segment_number,
+                     last_version,
+                     index_.get_known_committed_version(),
+                     get_last_seen_version(),
+                     std::max(index_.get_known_committed_version(), seen_committed_version_),
+                     last_extent.end_offset};
+  const Status status = co_await runtime_.get_disk().run(
+      DiskLane::log_background,
+      [directory = directory_, seal] { return directory.write_seal(seal); });
+  // Without a seal, a restart scans the tail.
+  if (status.has_error(ErrorCode::disk_full) || status.has_error(ErrorCode::unavailable)) co_return;
+  if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
 }
 
 void LogStore::trim(Version version) {
@@ -195,37 +218,6 @@ Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
   if (is_closed_) space_waiter_->cancel_waiting();
   return run_when_space_permits(runtime_, DiskLane::log_write, std::move(write_frame),
                                 &*space_waiter_);
-}
-
-// The read and any later disposal of its segments share a lane, so the read comes first.
-Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
-  if (query.position < get_trimmed_version()) {
-    co_return make_error(ErrorCode::stream_trimmed, "position {} is below trimmed_version {}",
-                         query.position, get_trimmed_version());
-  }
-  if (query.position < index_.get_trimmed_version()) co_return damage_.value();
-  const size_t max_bytes = options_.max_batch_bytes;
-  ReadPlan plan = index_.plan_read(query, kScanBytesPerBatchByte * max_bytes);
-  if (plan.extents.empty()) co_return EntryPage{.end_version = plan.end_version};
-
-  const Future<Result<EntryPage>> read = runtime_.get_disk().run(
-      DiskLane::log_background, [directory = directory_, plan = std::move(plan), query, max_bytes] {
-        return directory.read_entries(plan, query, max_bytes);
-      });
-  Result<EntryPage>& page = co_await read;
-  if (page.is_ok() && has_plain_values_) {
-    for (LogEntry& entry : page->entries) add_value_headers(entry.stream, entry.payload);
-  }
-  if (page.is_ok() || page.has_error(ErrorCode::unavailable)) co_return std::move(page);
-
-  CIRRUS_PROBE("log finds damage while it serves a reader");
-  has_read_failed_ = true;
-  if (!damage_.has_value()) {
-    damage_ = Error{ErrorCode::data_corrupt, page.get_error().message};
-    runtime_.log(Severity::error, "log_damaged", "{}", damage_->message);
-    close();
-  }
-  co_return *damage_;
 }
 
 }  // namespace cirrus::log_role

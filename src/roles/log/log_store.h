@@ -11,8 +11,15 @@
 #include "roles/log/stream_cache.h"
 #include "runtime/disk_space.h"
 #include "runtime/monotonic_value.h"
+#include "runtime/mutex.h"
 
 namespace cirrus::log_role {
+
+// The frames that precede the first damage.
+struct IntactPrefix {
+  Version last_version = 0;
+  Version known_committed_version = 0;
+};
 
 // The records of one log, in memory and on disk. A write waits for disk space; any other
 // failure ends the process.
@@ -38,6 +45,10 @@ class LogStore {
   // Returns once the durable version is final. Requires: is_closed().
   Task<> wait_for_last_write();
 
+  // Writes a LogSeal once the last write has ended, unless the log is damaged or the disk is full.
+  // Requires: is_closed().
+  void write_seal();
+
   bool is_awaiting_space() const { return space_waiter_ && space_waiter_->is_blocked(); }
 
   void trim(Version version);
@@ -46,10 +57,22 @@ class LogStore {
   // stream_trimmed, with data_corrupt, or with unavailable at the limit of open files.
   Task<Result<EntryPage>> read_from_disk(EntryQuery query);
 
+  // Whether the frames that the restart has skipped may have unknown damage. A read checks the
+  // frames that it returns in either case.
+  bool is_verification_pending() const { return is_verification_pending_; }
+  Task<> wait_for_verification(Duration timeout = kNoTimeout);
+  // Requires: is_verification_pending().
+  Task<> verify_next_frames();
+
+  // The whole log, unless the verification has found damage.
+  IntactPrefix get_intact_prefix() const {
+    return intact_prefix_.value_or(IntactPrefix{get_durable_version(), known_committed_version_});
+  }
+
   // Set once the files have failed a check. A damaged store is closed.
   const std::optional<Error>& get_damage() const { return damage_; }
 
-  // Whether every untrimmed version up to the last one has passed its checks.
+  // Whether no untrimmed version of get_intact_prefix() has failed a check.
   bool is_prefix_readable() const {
     return !has_read_failed_ && index_.get_trimmed_version() <= trim_point_;
   }
@@ -99,6 +122,11 @@ class LogStore {
   Task<Result<WrittenFrame>> write_next_group();
   void record_frame(const WrittenFrame& frame);
   void select_segment();
+  Task<> run_seal_write();
+
+  Task<Status> index_through(Version position);
+  Task<FrameSequence> read_frames(Extent extent, bool should_verify_chunks);
+  Error record_read_failure(const Error& error, Version position);
 
   Runtime& runtime_;
   const LogOptions& options_;
@@ -108,6 +136,15 @@ class LogStore {
   bool has_read_failed_ = false;
   bool is_closed_ = false;
   bool has_plain_values_ = false;  // See ScannedLog.
+  bool is_sealed_ = false;
+
+  // The verification covers the versions up to `unverified_version_`, in order.
+  bool is_verification_pending_ = false;
+  Version unverified_version_ = 0;
+  IntactPrefix verified_prefix_;
+  std::optional<IntactPrefix> intact_prefix_;  // Set if it has ended at damage.
+  Condition verification_ended_;
+  Mutex indexing_mutex_;
 
   Version trim_point_;
   Version last_seen_version_ = 0;

@@ -5,32 +5,81 @@
 namespace cirrus::log_role {
 namespace {
 
+// Every node reads the sparse metadata streams, so no team shares their bits.
+size_t get_mask_index(StreamId stream) {
+  if (stream < kFirstTeamId) return stream;
+  return kFirstTeamId + (stream - kFirstTeamId) % (Extent::kStreamMaskBits - kFirstTeamId);
+}
+
 bool may_contain(const Extent& extent, const StreamSelector& streams) {
-  return streams.modulus == 0 ? extent.stream_mask[streams.remainder % Extent::kStreamMaskBits]
+  return streams.modulus == 0 ? extent.stream_mask[get_mask_index(streams.remainder)]
                               : extent.stream_mask.any();
 }
 
 }  // namespace
 
 void SegmentIndex::add_frame(uint64_t segment_number, const FrameInfo& frame) {
+  if (extents_.empty()) trimmed_version_ = frame.directory.previous_version;
+  CIRRUS_ASSERT(frame.directory.previous_version == get_last_version());
+  append_frame(segment_number, frame, extents_);
+  record_committed_version(frame.directory.known_committed_version);
+  byte_count_ += frame.end_offset - frame.offset;
+}
+
+void SegmentIndex::append_frame(uint64_t segment_number, const FrameInfo& frame,
+                                std::deque<Extent>& extents) {
   const FrameDirectory& directory = frame.directory;
-  if (extents_.empty()) trimmed_version_ = directory.previous_version;
-  CIRRUS_ASSERT(directory.previous_version == get_last_version());
-  if (extents_.empty() || extents_.back().segment_number != segment_number ||
-      frame.offset - extents_.back().begin_offset >= extent_bytes_) {
-    extents_.push_back({.segment_number = segment_number,
-                        .begin_offset = frame.offset,
-                        .previous_version = directory.previous_version});
+  if (extents.empty() || extents.back().segment_number != segment_number ||
+      frame.offset - extents.back().begin_offset >= extent_bytes_) {
+    extents.push_back({.segment_number = segment_number,
+                       .begin_offset = frame.offset,
+                       .previous_version = directory.previous_version});
   }
-  Extent& extent = extents_.back();
+  Extent& extent = extents.back();
   extent.end_offset = frame.end_offset;
   extent.last_version = directory.last_version;
   for (const ChunkInfo& chunk : directory.chunks) {
-    extent.stream_mask.set(chunk.stream % Extent::kStreamMaskBits);
+    extent.stream_mask.set(get_mask_index(chunk.stream));
     streams_.insert(chunk.stream);
   }
-  known_committed_version_ = std::max(known_committed_version_, directory.known_committed_version);
-  byte_count_ += frame.end_offset - frame.offset;
+}
+
+void SegmentIndex::prepend_unindexed_segment(uint64_t number, uint64_t file_bytes,
+                                             Version previous_version) {
+  CIRRUS_ASSERT(previous_version < trimmed_version_);
+  extents_.push_front({.segment_number = number,
+                       .end_offset = file_bytes,
+                       .previous_version = previous_version,
+                       .last_version = trimmed_version_,
+                       .is_indexed = false});
+  trimmed_version_ = previous_version;
+  byte_count_ += file_bytes;
+}
+
+void SegmentIndex::index_frames(std::span<const FrameInfo> frames) {
+  const Version previous_version = frames.front().directory.previous_version;
+  const auto position =
+      std::ranges::upper_bound(extents_, previous_version, {}, &Extent::last_version);
+  CIRRUS_ASSERT(position != extents_.end() && !position->is_indexed &&
+                    position->previous_version == previous_version,
+                "no unindexed extent follows version {}", previous_version);
+  Extent remainder = *position;
+  byte_count_ -= remainder.end_offset - remainder.begin_offset;
+  std::deque<Extent> extents;
+  for (const FrameInfo& frame : frames) append_frame(remainder.segment_number, frame, extents);
+  remainder.begin_offset = extents.back().end_offset;
+  remainder.end_offset = std::max(remainder.end_offset, remainder.begin_offset);
+  remainder.previous_version = extents.back().last_version;
+  CIRRUS_ASSERT(remainder.previous_version <= remainder.last_version);
+  if (remainder.previous_version < remainder.last_version) extents.push_back(remainder);
+  byte_count_ += extents.back().end_offset - extents.front().begin_offset;
+  extents_.insert(extents_.erase(position), extents.begin(), extents.end());
+}
+
+const Extent* SegmentIndex::find_extent(Version position) const {
+  CIRRUS_ASSERT(position >= trimmed_version_);
+  const auto extent = std::ranges::upper_bound(extents_, position, {}, &Extent::last_version);
+  return extent == extents_.end() ? nullptr : &*extent;
 }
 
 std::vector<StreamId> SegmentIndex::list_streams() const {
@@ -44,7 +93,7 @@ ReadPlan SegmentIndex::plan_read(const EntryQuery& query, size_t max_scan_bytes)
   ReadPlan plan{.end_version = query.position};
   size_t scan_bytes = 0;
   for (auto extent = std::ranges::upper_bound(extents_, query.position, {}, &Extent::last_version);
-       extent != extents_.end() && plan.end_version < query.end_version &&
+       extent != extents_.end() && extent->is_indexed && plan.end_version < query.end_version &&
        scan_bytes < max_scan_bytes;
        ++extent) {
     plan.end_version = std::min(extent->last_version, query.end_version);

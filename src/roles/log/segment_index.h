@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <deque>
+#include <span>
 #include <vector>
 
 #include "base/hash_map.h"
@@ -18,8 +20,11 @@ struct Extent {
   uint64_t end_offset = 0;
   Version previous_version = 0;
   Version last_version = 0;
-  // The bit at each stream id modulo kStreamMaskBits is set if the stream has an entry here.
+  // The bit of a stream is set if it has an entry here. Teams may share one with each other.
   std::bitset<kStreamMaskBits> stream_mask;
+  // If false, the frames have not been read since the restart. The extent is then the rest of its
+  // segment file, and has no mask.
+  bool is_indexed = true;
 };
 
 // The extents that hold all of a query's entries through `end_version`.
@@ -49,7 +54,22 @@ class SegmentIndex {
   // Requires: the frame is the first one, or follows get_last_version().
   void add_frame(uint64_t segment_number, const FrameInfo& frame);
 
-  // Plans to scan about `max_scan_bytes` at most. Requires: the index covers query.position.
+  // Adds a segment with the versions in (previous_version, get_trimmed_version()].
+  void prepend_unindexed_segment(uint64_t number, uint64_t file_bytes, Version previous_version);
+
+  // Requires: `frames` are consecutive, and the first ones of an unindexed extent.
+  void index_frames(std::span<const FrameInfo> frames);
+
+  void record_committed_version(Version version) {
+    known_committed_version_ = std::max(known_committed_version_, version);
+  }
+
+  // Returns the extent with the version after `position`, or null if the index ends there.
+  // Requires: the index covers `position`.
+  const Extent* find_extent(Version position) const;
+
+  // Plans to scan about `max_scan_bytes` at most, and ends before an unindexed extent.
+  // Requires: the index covers query.position.
   ReadPlan plan_read(const EntryQuery& query, size_t max_scan_bytes) const;
 
   // Forgets the segments that hold only versions up to `version` and returns their numbers. It
@@ -58,6 +78,8 @@ class SegmentIndex {
   std::vector<uint64_t> trim(Version version);
 
  private:
+  void append_frame(uint64_t segment_number, const FrameInfo& frame, std::deque<Extent>& extents);
+
   size_t extent_bytes_;
   std::deque<Extent> extents_;
   HashSet<StreamId> streams_;

@@ -83,20 +83,20 @@ Task<Error> Subscriptions::send_batches(Subscriber& subscriber,
 
     const Version end_version = std::max(request.position, get_readable_version(request));
     StreamBatch batch;
-    if (request.group_end_version.has_value()) {
-      Result<StreamBatch> group_batch = co_await read_all_streams(request.position, end_version);
-      if (!group_batch.is_ok()) co_return group_batch.get_error();
-      batch = *std::move(group_batch);
-    } else if (end_version == request.position ||
-               store_.get_cache().covers(request.stream, request.position)) {
+    const bool is_group_read = request.group_end_version.has_value();
+    if (!is_group_read && (end_version == request.position ||
+                           store_.get_cache().covers(request.stream, request.position))) {
       batch = store_.get_cache().read(request.stream, request.position, end_version,
                                       options_.max_batch_bytes);
     } else {
-      Result<StreamBatch> disk_batch = co_await read_from_disk(request, end_version);
-      if (!disk_batch.is_ok()) {
-        co_return disk_batch.get_error();
-      }
-      batch = *std::move(disk_batch);
+      std::optional<Result<StreamBatch>> disk_batch;
+      Task<Result<StreamBatch>> read = is_group_read
+                                           ? read_all_streams(request.position, end_version)
+                                           : read_from_disk(request, end_version);
+      co_await race(store_result(std::move(read), disk_batch),
+                    report_disk_progress(request, writer));
+      if (!disk_batch->is_ok()) co_return disk_batch->get_error();
+      batch = **std::move(disk_batch);
     }
     send_batch(subscriber, std::move(batch), writer);
 
@@ -180,6 +180,22 @@ Task<Result<StreamBatch>> Subscriptions::read_from_disk(const SubscribeRequest& 
     batch.entries.push_back({entry.version, std::move(entry.payload)});
   }
   co_return batch;
+}
+
+// A read may wait behind those of many other subscribers. While the disk completes jobs, empty
+// batches keep its subscriber from timing out, and from repeating the read at the next replica.
+Task<> Subscriptions::report_disk_progress(const SubscribeRequest& request,
+                                           rpc::StreamWriter<StreamBatch>& writer) {
+  constexpr Duration kInterval = 100ms;
+  while (true) {
+    co_await sleep_for(kInterval);
+    if (runtime_.get_disk().get_stall_duration(DiskLane::log_background) >= kInterval ||
+        !writer.is_writable()) {
+      continue;
+    }
+    CIRRUS_PROBE("a subscriber waits for the disk reads of others");
+    writer.write({.end_version = request.position});
+  }
 }
 
 Task<> Subscriptions::wait_for_next_batch(Subscriber& subscriber) {

@@ -50,6 +50,8 @@ class Subscriptions {
   Task<Result<StreamBatch>> read_from_disk(const SubscribeRequest& request, Version end_version);
   Task<Result<StreamBatch>> read_all_streams(Version position, Version end_version);
 
+  Task<> report_disk_progress(const SubscribeRequest& request,
+                              rpc::StreamWriter<StreamBatch>& writer);
   Task<> wait_for_next_batch(Subscriber& subscriber);
   Task<> wait_while_paused(Subscriber& subscriber, Instant deadline);
   static Task<> wait_for_demand(Subscriber& subscriber, bool had_watches);

@@ -41,6 +41,10 @@ void describe_refused_growth(const ClusterView& view, const Metadata& metadata,
           fmt::format("tenant \"{}\" has almost filled storage team {}; only its clears commit",
                       escape_bytes(restricted->name), id));
     }
+    if (team.is_blocking_trim && is_team_relevant(metadata, tenant, id)) {
+      reasons.push_back(fmt::format(
+          "storage team {} has too few copies for a trim of the logs; only clears commit", id));
+    }
     if (!team.is_full || !is_team_relevant(metadata, tenant, id)) continue;
     reasons.push_back(fmt::format("storage team {} is almost full; only clears commit", id));
   }

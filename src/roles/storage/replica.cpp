@@ -17,7 +17,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   former_copies.add_handlers(*service_);
   service_->add_handler(this, &Replica::handle_describe_copy);
   service_->add_handler(this, &Replica::handle_persist_early);
-  tasks_.spawn(applier_.follow_stream());
+  tasks_.spawn(applier_.follow_stream(stored.spool));
   tasks_.spawn(applier_.delete_dropped_rows());
   tasks_.spawn(applier_.decay_recent_bytes());
   tasks_.spawn(persister_.persist_batches());
@@ -83,7 +83,7 @@ StorageProgress Replica::get_progress() const {
           .applied_version = state_.versions.get_applied(),
           .committed_version = state_.versions.get_committed(),
           .durable_version = durable_version,
-          .retained_version = std::min(durable_version, checkpoint_sender_.get_retained_version()),
+          .retained_version = durable_version,
           .stored_bytes = persister_.get_stored_bytes(),
           .queued_bytes = window_bytes - std::min(window_bytes, max_window_bytes),
           .unpersisted_bytes = state_.rows.get_unpersisted_bytes() + applier_.get_recent_bytes(),

@@ -142,7 +142,12 @@ void LogInvariants::check_files(Process& process, rpc::ServiceId log, Version la
   // The log has been deleted, or its deletion has begun.
   if (image.find(directory.get_path() + "/manifest") == nullptr) return;
   device.image = image.clone_durable(directory.get_path());
-  const Result<log_role::ScannedLog> scanned = log_role::scan_log(directory, kMebibyte);
+  const FenceReplies& replies = nodes_.get_state(process).sent_replies;
+  // Such a reply states nothing about damage before the tail.
+  const bool is_tail_only = replies.contains(log) && replies.at(log).is_verification_pending;
+  const Result<log_role::ScannedLog> scanned = is_tail_only
+                                                   ? log_role::scan_log_tail(directory, kMebibyte)
+                                                   : log_role::scan_log(directory, kMebibyte);
   if (!scanned.is_ok() || scanned->damage.has_value()) {
     const Error& error = scanned.is_ok() ? *scanned->damage : scanned.get_error();
     violations_.add("log: after {}, a log of {} is unusable: {}", occasion, process.get_name(),

@@ -51,6 +51,7 @@ struct ClusterOptions {
   DatabaseOptions database;
   EngineKind engine = EngineKind::model;
   WorldOptions world;
+  int64_t log_read_bytes_per_second = 0;  // Of each node's DiskDevice.
 
   // If set, sees the messages of every node.
   MessageTap* tap = nullptr;

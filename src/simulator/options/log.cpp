@@ -23,6 +23,7 @@ void randomize_options(Random& random, LogOptions& options) {
   options.max_unrequested_batches_per_second = draw_power_of_two(0, 9);
   options.paused_batch_interval = random.draw_duration(1ms, 100ms);
   options.paused_batch_bytes = draw_power_of_two(10, 17);
+  if (random.draw_boolean()) options.verification_wait = {};
 }
 
 }  // namespace cirrus::simulator

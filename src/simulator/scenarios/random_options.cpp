@@ -119,6 +119,8 @@ ClusterOptions draw_cluster_options(Random& random) {
   options.availability_zone_count = draw_one_of<size_t>(random, {0, 0, 0, 0, 0, 0, 2, 3, 3, 3, 4});
   // A permanent failure may be that of a whole availability zone, and must be repaired in time.
   roles.controller->availability_zone_outage_timeout = random.draw_duration(20s, 40s);
+  options.log_read_bytes_per_second =
+      draw_one_of<int64_t>(random, {0, 20 * kMebibyte, 200 * kMebibyte});
   return options;
 }
 

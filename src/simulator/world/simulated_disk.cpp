@@ -75,7 +75,9 @@ Duration SimulatedDisk::draw_latency(const DiskWork& work) {
   const DiskModel& model = process_.get_world().get_options().disk;
   const Duration max_latency =
       model.max_sync_latency * work.sync_count + model.max_read_latency * work.read_count;
+  const int64_t log_read_rate = process_.get_device().log_read_bytes_per_second;
   return process_.get_world().get_random().draw_duration(max_latency / 4, max_latency) +
+         (log_read_rate > 0 ? Duration(1s) * work.log_read_bytes / log_read_rate : 0s) +
          Duration(1s) * work.byte_count / model.bytes_per_second;
 }
 

@@ -26,6 +26,7 @@ class SimulatedFileSystem::SimulatedFile final : public File {
     if (fault == ReadFault::flipped_bit && !bytes.empty()) bytes[bytes.size() / 2] ^= 1;
     ++owner_.work_.read_count;
     owner_.work_.byte_count += std::ssize(bytes);
+    if (path_.starts_with("logs/")) owner_.work_.log_read_bytes += std::ssize(bytes);
     return bytes;
   }
 

@@ -36,6 +36,9 @@ struct DiskDevice {
   // Multiplies all latencies.
   int64_t slowdown = 1;
   ReadDelay read_delay;
+  // If it is not 0, reads of log segments also take this time. A low rate gives the kilobytes of a
+  // simulated log the read time of gigabytes.
+  int64_t log_read_bytes_per_second = 0;
   // No job runs or completes before this world time.
   Duration stalled_until{};
   // No job that opens a storage engine completes before this world time.
@@ -58,6 +61,7 @@ struct DiskWork {
   int64_t read_count = 0;
   int64_t sync_count = 0;
   int64_t byte_count = 0;
+  int64_t log_read_bytes = 0;
   int64_t compacted_bytes = 0;
   bool has_opened_engine = false;
 };

@@ -71,6 +71,23 @@ TEST_F(UnannouncedRestore, LaterStateOutlastsTheNodeAndEveryRestart) {
   EXPECT_LT(run_transactions(1s), 10s);
 }
 
+// The restarted coordinators grant no claim until all of them run.
+TEST_F(UnannouncedRestore, LaterStateOutlastsANodeThatStopsBeforeTheFirstClaim) {
+  Process& later_node = *get_nodes_at(3)[0];
+  const ProcessList restored_nodes = get_other_nodes({&later_node});
+  take_snapshots(restored_nodes);
+  cause_recoveries(2);
+  ASSERT_FALSE(has_role(later_node, RoleKind::coordinator));
+  for (Process* node : cluster->get_nodes()) node->crash();
+  for (Process* node : restored_nodes) node->restore_disk(snapshots.at(node->get_name()));
+  for (Process* node : get_other_nodes({coordinators.back()})) node->restart();
+  get_world().run_for(10s);
+  later_node.crash();
+  for (Process* node : get_other_nodes({coordinators.back(), &later_node})) node->lose_power();
+  for (Process* node : restored_nodes) node->restart();
+  expect_wait(fmt::format("node {} knows generation", later_node.get_address().to_string()));
+}
+
 TEST_F(UnannouncedRestore, ForkOutlastsTheNodeAndEveryRestart) {
   add_late_coordinators(1, 20);
   start_late_nodes_after_commits();

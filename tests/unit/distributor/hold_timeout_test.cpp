@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "roles/distributor/distributor.h"
 #include "unit/distributor/cluster_fixture.h"
 
@@ -37,9 +35,8 @@ TEST(HoldTimeout, ExpiresDespiteLogRestarts) {
 }
 
 // A controller reports its own uptime as the unhealthy_duration of a node that it has never seen.
-TEST(HoldTimeoutKnownIssue, RestartsWithEachController) {
-  const bool is_released = is_member_released_during_restarts(RoleKind::controller);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_released), "is_released");
+TEST(HoldTimeout, ExpiresDespiteControllerRestarts) {
+  EXPECT_TRUE(is_member_released_during_restarts(RoleKind::controller));
 }
 
 }  // namespace

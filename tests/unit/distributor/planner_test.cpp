@@ -83,7 +83,7 @@ class PlannerTest : public testing::Test {
       apply(plan_team_changes(metadata, health_table,
                               {metadata.get_next_team_id(), metadata.get_next_tenant_number()},
                               random));
-      apply(plan_retention_changes(metadata, health_table, false));
+      apply(plan_retention_changes(metadata, health_table, false, now.time_since_epoch() / 1s));
       std::vector<ShardLoad> loads;
       for (const auto entry : metadata.get_shards()) loads.push_back(measure(entry.get_range()));
       shard_loads.replace_loads({{"", Bytes(kAbsoluteKeyEnd)}}, std::move(loads), 1);
@@ -588,14 +588,34 @@ TEST_F(RetainedClosedLogs, TeamIsNotFullAfterTheHysteresis) {
   EXPECT_FALSE(get_first_team().is_full);
 }
 
-using ClosedLogsKnownIssue = RetainedClosedLogs;
-
 // Without an open log on the disk, the closed logs do not count as space for growth. They are
-// smaller than available_bytes, so reboot_trim_hold_timeout applies and they are not trimmed.
-TEST_F(ClosedLogsKnownIssue, TeamStaysFullIfTheDiskHasNoOpenLog) {
+// smaller than available_bytes, but make the team full.
+TEST_F(RetainedClosedLogs, AreTrimmedIfTheyFillADiskWithoutAnOpenLog) {
   create_and_delete_temporary_file();
   run_rounds_with_trimming(70);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_first_team().is_full), "is_full");
+  EXPECT_EQ(count_released_members(), 1);
+  EXPECT_FALSE(get_first_team().is_full);
+}
+
+TEST_F(PlannerTest, TeamWithoutAMajorityBlocksTheTrimOnlyWhileLogsAreShortOfSpace) {
+  add_nodes(4);
+  NodeReport& log_node = nodes.back().report;
+  stalled_disks.insert(log_node.node.id);
+  log_node.storage.reset();
+  log_node.disk_space.device_id = 1;
+  log_node.roles = {{.reclaimable_bytes = kGibibyte}};
+  run_rounds(3);
+  get_member(0).is_alive = get_member(1).is_alive = false;
+  run_rounds(10);
+  EXPECT_FALSE(get_first_team().is_blocking_trim);
+  log_node.disk_space.available_bytes = 4 * kGibibyte;
+  run_rounds(1);
+  EXPECT_TRUE(get_first_team().is_blocking_trim);
+  EXPECT_EQ(count_released_members(), 0);
+  get_member(1).is_alive = true;
+  run_rounds(1);
+  EXPECT_FALSE(get_first_team().is_blocking_trim);
+  EXPECT_EQ(count_released_members(), 1);
 }
 
 TEST_F(PlannerTest, NodesOnOneDiskReserveAllUnpersistedBytesButOneCompaction) {

@@ -70,6 +70,30 @@ TEST_F(MetadataFollowing, BootstrapsFromASnapshotAfterATrim) {
   EXPECT_EQ(follower.get_snapshot_version(), snapshot_version);
 }
 
+// The deltas alone would take 8 s.
+TEST_F(MetadataFollowing, StartsAtARecentSnapshotHoweverManyTheLogsRetain) {
+  options_.cache_bytes = 0;
+  options_.max_batch_bytes = kKibibyte;
+  start_first_generation();
+  Version snapshot_version = 0;
+  for (int index = 0; index < 200; ++index) {
+    const bool has_snapshot = index % 10 == 0;
+    const Version version = commit_tenant(std::to_string(index), has_snapshot);
+    if (has_snapshot) snapshot_version = version;
+    LogRecord record = make_record({{kStream, Bytes(3000, 'x')}});
+    record.version = last_version_ += kVersionsPerSecond;
+    send_record(record);
+    wait_for_commit();
+  }
+  const Version last_delta_version = commit_tenant("last");
+  for (LogNode& node : nodes_) node.process.get_device().log_read_bytes_per_second = 100'000;
+  const MetadataFollower& follower = start_follower();
+  EXPECT_TRUE(follower.is_lagging());
+  expect_current_metadata(follower, last_delta_version);
+  EXPECT_EQ(follower.get_snapshot_version(), snapshot_version);
+  EXPECT_FALSE(follower.is_lagging());
+}
+
 TEST_F(MetadataFollowing, RetainsAndReplaysTheDeltasBetweenThePartsOfASnapshot) {
   options_.cache_bytes = 0;
   start_first_generation();

@@ -17,7 +17,9 @@ class StorageRepair : public StorageFixture,
     world_.run_for(2 * kPersistenceDelay);
   }
 
-  void trim_logs() { log_.trim_teams(nodes_[1].role->get_progress().retained_version); }
+  void trim_logs(size_t index = 1) {
+    log_.trim_teams(nodes_[index].role->get_progress().retained_version);
+  }
 
   void damage_manifests(size_t index) {
     nodes_[index].process->crash();
@@ -143,7 +145,7 @@ TEST_P(StorageRepair, DamageIsReportedUntilTheCopyIsRebuilt) {
 }
 
 TEST_P(StorageRepair, LastCopySurvivesDamageToEitherManifestFile) {
-  trim_logs();
+  trim_logs(0);
   nodes_[1].process->crash();
   for (const char* path : {"storage/manifest", "storage/manifest.copy", "storage/manifest"}) {
     nodes_[0].process->crash();
@@ -166,7 +168,7 @@ TEST_P(StorageRepair, OneUnreadableManifestFileIsRepaired) {
 }
 
 TEST_P(StorageRepair, LastCopySurvivesDamageToBothManifestFiles) {
-  trim_logs();
+  trim_logs(0);
   nodes_[1].process->crash();
   damage_manifests(0);
   for (int start_count = 0; start_count < 2; ++start_count) {
@@ -239,6 +241,8 @@ TEST_P(StorageRepair, ReceiverThatLosesPowerDoesNotHoldTheTrimVersion) {
   world_.run_for(15s);
   for (const size_t index : {0, 1}) {
     EXPECT_GE(nodes_[index].role->get_progress().retained_version, version);
+    for (const std::string& path : nodes_[index].process->get_device().image.list_files())
+      EXPECT_EQ(path.find("checkpoint-"), std::string::npos) << path;
   }
 }
 
@@ -503,6 +507,21 @@ TEST_P(InterruptedRebuild, ResumesFromASourceThatRestartsLater) {
   world_.run_for(20s);
   EXPECT_TRUE(get(4, "0") == make_value(0));
   EXPECT_LT(received_bytes, kRowCount * 90'000 / 2);
+}
+
+TEST_P(InterruptedRebuild, SoonLeavesASourceThatRefuses) {
+  const NodeId receiver = nodes_[4].info.id;
+  const size_t source_index =
+      (nodes_[0].info.id ^ receiver) < (nodes_[1].info.id ^ receiver) ? 0 : 1;
+  // The source runs without a copy, and cannot store one.
+  simulator::Process& source = *nodes_[source_index].process;
+  source.crash();
+  source.wipe_disk();
+  restart_node(source_index);
+  source.stall_disk(1h);
+  restart_node(4);
+  world_.run_for(24s);
+  EXPECT_TRUE(get(4, "0") == make_value(0));
 }
 
 TEST_P(InterruptedRebuild, LeavesNoFilesIfItIsCancelledDuringItsVerification) {

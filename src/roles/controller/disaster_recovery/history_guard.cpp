@@ -104,9 +104,12 @@ bool HistoryGuard::is_later_node(const NodeReport& report) const {
 }
 
 void HistoryGuard::reconcile_nodes() {
-  const IncarnationId id = context_.store.get_state().history.lineage.get_id();
-  // An operator who begins an incarnation abandons what only the stopped nodes have seen.
-  const bool has_operator_decided = std::exchange(incarnation_id_, id) != id;
+  const Lineage& lineage = context_.store.get_state().history.lineage;
+  const IncarnationId previous_id = std::exchange(incarnation_id_, lineage.get_id());
+  // An operator who begins an incarnation abandons what only the stopped nodes have seen. The first
+  // claim shows a new one only if it is pending.
+  const bool has_operator_decided =
+      previous_id != incarnation_id_ && (previous_id != 0 || lineage.is_pending());
   if (has_operator_decided) examined_node_.reset();
   std::vector<NodeId> nodes;
   for (const auto& [node, record] : context_.registry.get_records()) {
@@ -182,6 +185,40 @@ Task<> HistoryGuard::store_evidence(HistoryPoint witnessed_point) {
   while (co_await calls.read_next()) continue;
 }
 
+// Without a claim, the nodes' own positions stand for the register. If that turns out to have the
+// latest position too, the evidence has no effect.
+Task<> HistoryGuard::store_evidence_before_claim() {
+  const NodeRegistry& registry = context_.registry;
+  std::map<IncarnationId, const NodeReport*> latest_reports;
+  for (const auto& [node, record] : registry.get_records()) {
+    const HistoryPosition& position = record.report.history_position;
+    if (position.point.timeline == 0 || position.lineage.is_pending()) continue;
+    const NodeReport*& latest = latest_reports[position.lineage.get_id()];
+    if (latest == nullptr || position.point.timeline > latest->history_position.point.timeline)
+      latest = &record.report;
+  }
+  CallSet<NodeId, rpc::Empty> calls(context_.runtime, context_.options.link_check_timeout);
+  for (const auto& [node, record] : registry.get_records()) {
+    const HistoryPosition& position = record.report.history_position;
+    const auto entry = latest_reports.find(position.lineage.get_id());
+    if (entry == latest_reports.end() || !registry.is_alive(record)) continue;
+    const NodeReport& latest = *entry->second;
+    const Version timeline = latest.history_position.point.timeline;
+    HistoryEvidence evidence = record.report.history_evidence.value_or(HistoryEvidence());
+    const std::optional<LaterHistory>& stored = evidence.later_history;
+    const bool has_evidence = stored.has_value() && stored->register_incarnation == entry->first &&
+                              stored->position.point.timeline >= timeline;
+    if (position.point.timeline >= timeline || has_evidence) continue;
+    evidence.later_history = {latest.node.address, latest.newest_generation,
+                              latest.history_position, entry->first};
+    evidence.later_history->position.point.version = timeline;
+    calls.add(node, context_.transport.call({record.report.node.address, kNodeService},
+                                            StoreHistoryEvidenceRequest{std::move(evidence)}));
+  }
+  // The next iteration repeats a request that fails.
+  while (co_await calls.read_next()) continue;
+}
+
 bool HistoryGuard::has_history_forked(const NodeReport& later_node) const {
   const HistoryPosition own = context_.store.get_state().history.get_position();
   const HistoryPosition& other = later_node.history_position;
@@ -245,6 +282,7 @@ Task<> HistoryGuard::monitor_nodes() {
   while (true) {
     co_await sleep_for(context_.options.maintenance_interval);
     reconcile_nodes();
+    if (incarnation_id_ == 0) co_await store_evidence_before_claim();
   }
 }
 

@@ -57,6 +57,7 @@ class HistoryGuard {
   Status check_node(const NodeReport& report) const;
   Status check_coordinators() const;
   std::optional<LaterHistory> find_later_history() const;
+  Task<> store_evidence_before_claim();
   Task<> monitor_nodes();
   Task<> inform_superseded_coordinators();
   Task<bool> inform_coordinator(NodeInfo node, RegisterValue value);

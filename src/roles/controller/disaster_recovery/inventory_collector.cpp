@@ -101,7 +101,7 @@ class InventoryCollector {
     for (auto& [node, copy] : inventory_.copies) {
       probes.spawn(find_obstacle(views, node));
       if (!copy.description.ranges.empty()) continue;
-      probes.spawn(race(read_first_ranges(views, copy.description), run_timer(kLogProbeTimeout)));
+      probes.spawn(race(read_first_ranges(views, copy.description), wait_for_probe_timeout()));
     }
     co_await probes.join();
     if (may_need_former_copies(inventory_))
@@ -178,10 +178,14 @@ class InventoryCollector {
           make_reset_snapshot(generation.recovery_version, generation.start_version).metadata;
       co_return Status();
     }
-    MetadataFollower follower(context_.transport, views);
-    const bool has_metadata = co_await follower.wait_for_position(generation.begin_version,
-                                                                  context_.options.phase_timeout);
-    if (!has_metadata) co_return make_missing_metadata_error(follower.get_position());
+    MetadataFollower follower(context_.transport, views, generation.begin_version);
+    for (uint64_t batch_count = 0;; batch_count = follower.get_batch_count()) {
+      const bool has_metadata = co_await follower.wait_for_position(generation.begin_version,
+                                                                    context_.options.phase_timeout);
+      if (has_metadata) break;
+      if (follower.get_batch_count() == batch_count)
+        co_return make_missing_metadata_error(follower.get_position());
+    }
     inventory_.metadata = follower.get_metadata();
     co_return Status();
   }
@@ -207,11 +211,20 @@ class InventoryCollector {
   // Records an obstacle, and returns false, unless a log continues the copy after `position`.
   Task<bool> probe_position(ViewHolder& views, NodeId node, Version position) {
     const TeamId team = inventory_.copies.at(node).description.team;
-    const std::optional<Status> status =
-        co_await run_with_timeout(read_batch(views, team, position), kLogProbeTimeout);
+    std::optional<Status> status;
+    co_await race(store_result(read_batch(views, team, position), status),
+                  wait_for_probe_timeout());
+    if (status.has_value()) last_probe_answer_time_ = context_.runtime.get_time();
     if (status.has_value() && status->is_ok()) co_return true;
     inventory_.obstacles[node] = {position, status.has_value()};
     co_return false;
+  }
+
+  // The probes of all copies share the logs' disks, so none times out while others get answers.
+  Task<> wait_for_probe_timeout() const {
+    co_await sleep_for(kLogProbeTimeout);
+    while (last_probe_answer_time_ + kLogProbeTimeout > context_.runtime.get_time())
+      co_await sleep_for(last_probe_answer_time_ + kLogProbeTimeout - context_.runtime.get_time());
   }
 
   // A copy that has yet to persist its team's first ranges receives them from the stream again.
@@ -240,6 +253,7 @@ class InventoryCollector {
   RecoveryInventory inventory_;
   ClusterState& state_ = inventory_.recovered_state;
   std::optional<Version> recovery_version_;  // Unset while the generation runs.
+  Instant last_probe_answer_time_ = Instant::min();
 };
 
 }  // namespace

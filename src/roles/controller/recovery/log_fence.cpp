@@ -147,9 +147,10 @@ Task<> LogFence::fence_replica(FencedReplica& replica, Membership membership) {
     context_.nodes_changed.notify_all();
     if (reply.is_ok()) {
       replica.reply = *reply;
-      co_return;
+      if (!reply->is_verification_pending) co_return;
+    } else {
+      replica.error = reply.get_error();
     }
-    replica.error = reply.get_error();
     // The node may be recruited at once, and the recovery must have heard its log by then.
     co_await race(run_timer(context_.options.fence_retry_interval),
                   wait_for_new_session(replica.instance.node.id));

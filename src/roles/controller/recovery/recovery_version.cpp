@@ -153,8 +153,12 @@ bool is_omitted(const FencedGroup& group, size_t index, const RecoveryConditions
 }
 
 // Not even an operator may pass over such a log, because it is about to answer.
-Status check_opening_replicas(const FencedGroup& group) {
-  const auto replica = std::ranges::find_if(group, &FencedReplica::is_opening);
+// An ordinary recovery needs only the tail, but a forced one must know all readable versions.
+Status check_opening_replicas(const FencedGroup& group, const RecoveryConditions& conditions) {
+  const auto replica = std::ranges::find_if(group, [&](const FencedReplica& log) {
+    return log.is_opening ||
+           (conditions.may_use_minority && log.reply && log.reply->is_verification_pending);
+  });
   if (replica == group.end() || std::ranges::any_of(group, is_continuous)) return {};
   return make_error(ErrorCode::unavailable,
                     "node {} to open its logs; stop it only if its disk hangs",
@@ -188,7 +192,8 @@ Status check_replies(const std::vector<FencedGroup>& groups, size_t index,
 // need `--without-logs`.
 Status check_unreadable_groups(const std::vector<FencedGroup>& groups,
                                const RecoveryConditions& conditions) {
-  for (const FencedGroup& group : groups) CIRRUS_RETURN_IF_ERROR(check_opening_replicas(group));
+  for (const FencedGroup& group : groups)
+    CIRRUS_RETURN_IF_ERROR(check_opening_replicas(group, conditions));
   for (size_t index = 0; index < groups.size(); ++index) {
     const FencedGroup& group = groups[index];
     if (std::ranges::any_of(group, is_intact) || is_omitted(group, index, conditions)) continue;

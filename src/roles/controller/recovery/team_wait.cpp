@@ -61,7 +61,9 @@ std::set<TeamId> find_swapped_sources(const Metadata& metadata) {
 }  // namespace
 
 TeamWait::TeamWait(const ControllerContext& context, Version recovery_version)
-    : context_(context), recovery_version_(recovery_version), follower_(context.transport, views_) {
+    : context_(context),
+      recovery_version_(recovery_version),
+      follower_(context.transport, views_, recovery_version) {
   ClusterView view{.state = context.store.get_state()};
   update_addresses(view.state, context.registry);
   // Only a successor makes the logs serve the versions that they do not know to be committed.
@@ -88,8 +90,10 @@ Status TeamWait::check_registrations() const {
 
 // A registered node of another zone would relay the reports of a member that cannot connect.
 bool TeamWait::poll_progress() {
-  const Version position = follower_.get_position();
-  if (position < recovery_version_) return std::exchange(polled_position_, position) != position;
+  if (follower_.get_position() < recovery_version_) {
+    const uint64_t batch_count = follower_.get_batch_count();
+    return std::exchange(polled_batch_count_, batch_count) != batch_count;
+  }
   const NodeRegistry& registry = context_.registry;
   return registry.find_opening_node().has_value() ||
          std::ranges::any_of(registry.get_records(), [&](const auto& entry) {

@@ -26,7 +26,7 @@ class TeamWait {
  private:
   ControllerContext context_;
   Version recovery_version_;
-  Version polled_position_ = 0;  // Of `follower_`.
+  uint64_t polled_batch_count_ = 0;  // Of `follower_`.
   ViewHolder views_;
   MetadataFollower follower_;
 };

@@ -82,6 +82,7 @@ Task<Status> Salvager::collect_inventory(std::vector<Address> running_nodes) {
   }
   const Metadata& metadata = context_.metadata.get_metadata();
   if (!metadata.is_salvage_pending(get_state().history)) co_return Status();
+  CIRRUS_CO_RETURN_IF_ERROR(check_vanished_copies());
   if (may_need_former_copies(SalvageSources(metadata, get_state(), inventory_))) {
     const Status status = co_await fetch_former_copies(context_.transport, inventory_);
     CIRRUS_CO_RETURN_IF_ERROR(status);
@@ -121,6 +122,28 @@ bool Salvager::has_changing_copy_beyond_logs() const {
     return copy.state == CopyDescription::State::changing && copy.point.version > 0 &&
            !get_state().history.contains(copy.point, copy.team);
   });
+}
+
+// A copy beyond the logs may have voided the plan, which a restart of its node must not undo.
+Status Salvager::check_vanished_copies() {
+  const Instant now = context_.runtime.get_time();
+  for (const auto& [node, entry] : inventory_) {
+    const CopyDescription& description = entry.description;
+    const Address& address = entry.holder.node.address;
+    if (description.point.version > 0 &&
+        !get_state().history.contains(description.point, description.team)) {
+      later_copy_times_[address] = now;
+    } else if (description.state != CopyDescription::State::changing) {
+      later_copy_times_.erase(address);
+    }
+  }
+  for (const auto& [address, time] : later_copy_times_) {
+    if (time == now || now - time >= timeout_) continue;
+    return make_error(ErrorCode::unavailable,
+                      "storage node {}, whose copy has commits that the logs lack",
+                      address.to_string());
+  }
+  return {};
 }
 
 void Salvager::log_accepted_losses(const LossesByTeam& losses,

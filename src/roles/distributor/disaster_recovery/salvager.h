@@ -30,6 +30,7 @@ class Salvager {
   Task<Status> collect_inventory(std::vector<Address> running_nodes);
   std::string describe_changing_copies() const;
   bool has_changing_copy_beyond_logs() const;
+  Status check_vanished_copies();
   void log_accepted_losses(const LossesByTeam& losses, const std::set<TeamId>& blocked_teams);
   std::string request_continuations(const RowContinuations& continuations,
                                     const std::set<NodeId>& deferred_nodes);
@@ -43,6 +44,8 @@ class Salvager {
   Instant deadline_;
   Instant close_deadline_;  // Of the wait for changing copies. Stranding copies extends it.
   CopyInventory inventory_;
+  // When each node has last described a copy with commits that the logs lack.
+  std::map<Address, Instant> later_copy_times_;
   std::set<NodeId> nodes_to_strand_;
   KnownTenants known_tenants_;  // Those whose creation the metadata lacks.
   KnownTenants lost_tenants_;   // Of the newest metadata that the logs lack.

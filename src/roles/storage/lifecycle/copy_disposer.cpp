@@ -49,6 +49,16 @@ Task<bool> CopyDisposer::try_to_delete_trimmed_copy() {
   co_return true;
 }
 
+Task<bool> CopyDisposer::check_majority_of_copies(Version version) {
+  if (!has_majority_of_teammates()) co_return false;
+  CopyDescription copy{.point = {.version = version}};
+  for (const auto shard : context_.metadata.get_metadata().get_shards()) {
+    if (shard.value.owner == lifecycle_.get_membership().team)
+      copy.ranges.push_back({.range = shard.get_range(), .is_complete = true});
+  }
+  co_return co_await check_redundancy(std::move(copy), DeletionPurpose::free_space);
+}
+
 Task<> CopyDisposer::delete_copy() {
   CIRRUS_ASSERT(!must_preserve_copy() && !host_.is_lossy_recovery_pending());
   lifecycle_.record_redundancy();

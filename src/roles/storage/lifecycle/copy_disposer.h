@@ -19,6 +19,8 @@ class CopyDisposer {
   // Makes space for a rebuild if two copies do not fit. Returns whether it has deleted the copy.
   Task<bool> try_to_delete_trimmed_copy();
 
+  // Whether teammates that are a majority confirm recoverable copies at or after `version`.
+  Task<bool> check_majority_of_copies(Version version);
   Task<> wait_until_redundant(CopyDescription copy);
   // Returns whether a copy for the current membership may replace the stored one, which has the
   // ranges of `copy`.

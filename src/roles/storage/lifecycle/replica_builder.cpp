@@ -13,6 +13,11 @@ constexpr Duration kResumeTimeout = 30s;
 // A new checkpoint is at most this old, unless its source lags.
 constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
 
+// Whether the source runs, but has no copy that it can send.
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::unavailable || error.code == ErrorCode::unknown_service;
+}
+
 }  // namespace
 
 // A checkpoint is preferred unless the team is new. Without a source and without any copy to lose,
@@ -126,17 +131,34 @@ Task<> ReplicaBuilder::copy_from_source(NodeInfo source) {
       }
     }
     const bool has_progressed = now - start_time > kResumeTimeout;
-    if (has_progressed && store_.get_membership().value_or(Membership()).team != membership.team)
-      lifecycle_.release_logs_through(start_version - kMaxCheckpointAge);
     if (!deadline.has_value() || has_progressed) {
       deadline = now + (progress.is_resuming() ? kResumeTimeout
                                                : std::min(now - start_time, kResumeTimeout));
     }
+    // The files of an earlier rebuild may be few, or from another source than one that refuses.
+    if (progress.is_resuming() && is_refusal(stored.get_error())) {
+      const Duration copy_duration =
+          from_seconds(static_cast<double>(progress.get_held_bytes()) /
+                       static_cast<double>(options_.min_transfer_bytes_per_second));
+      deadline = std::min(*deadline, now + copy_duration + kMaxRebuildDelay);
+    }
+    const bool has_partial_copy = progress.has_partial_copy();
+    if (has_progressed) co_await release_logs_through(start_version - kMaxCheckpointAge);
     // A source whose disk hangs takes a whole timeout to send nothing.
-    if (!progress.has_partial_copy()) co_return;
+    if (!has_partial_copy) co_return;
     if (stored.has_error(ErrorCode::data_corrupt) || now + kMaxRebuildDelay > deadline) co_return;
     co_await sleep_for(kMaxRebuildDelay);
   }
+}
+
+// With the logs, the readable rows of a damaged copy may be the last ones. So a copy of the same
+// team gives up its position only while a majority has later copies.
+Task<> ReplicaBuilder::release_logs_through(Version version) {
+  if (store_.get_membership().value_or(Membership()).team == lifecycle_.get_membership().team) {
+    const bool has_majority = co_await disposer_.check_majority_of_copies(version);
+    if (!has_majority) co_return;
+  }
+  lifecycle_.release_logs_through(version);
 }
 
 Task<> ReplicaBuilder::delete_aborted_transfers() {

@@ -25,6 +25,7 @@ class ReplicaBuilder {
   Task<> try_to_replay_stream(Team team);
   Task<> copy_from_teammate(std::vector<TeamMember> members);
   Task<> copy_from_source(NodeInfo source);
+  Task<> release_logs_through(Version version);
   const History& get_history() const { return context_.views.get()->state.history; }
 
   ReplicaHost& host_;

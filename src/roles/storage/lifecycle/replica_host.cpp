@@ -44,6 +44,8 @@ void ReplicaHost::open_rebuilt_replica(const StoredReplica& stored) {
 }
 
 Task<> ReplicaHost::open_stored_copy() {
+  // The previous replica may have been closed while it sent a checkpoint.
+  co_await store_.clean_directory();
   Result<StoredReplica> stored = co_await store_.open_copy(/*should_verify=*/false);
   co_await finish_opening(std::move(stored));
 }

@@ -151,8 +151,7 @@ void ReplicaLifecycle::retain_logs_after(Version version) {
 }
 
 void ReplicaLifecycle::release_logs_through(Version version) {
-  CIRRUS_ASSERT(is_member());
-  retained_version_ = std::max(retained_version_, version);
+  retain_logs_after(std::max(retained_version_, version));
 }
 
 void ReplicaLifecycle::record_failed_verification(Instant start_time, Instant now) {

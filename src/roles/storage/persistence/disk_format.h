@@ -15,6 +15,8 @@
 
 namespace cirrus::storage {
 
+class StreamSpool;
+
 inline constexpr const char* kStorageDirectory = "storage";
 // The files of a checkpoint that is being received.
 inline constexpr const char* kTransferDirectory = "storage/transfer";
@@ -62,6 +64,7 @@ struct StoredReplica {
   std::vector<TenantId> tenants;
   uint64_t stored_bytes = 0;
   uint64_t file_bytes = 0;
+  std::shared_ptr<StreamSpool> spool;  // Set for a checkpoint that the node has just copied.
 };
 
 std::string get_engine_directory(uint64_t engine_id);

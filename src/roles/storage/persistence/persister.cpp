@@ -108,9 +108,13 @@ bool Persister::is_batch_due(bool is_expiring) const {
   // Expiry takes no memory, so it first fills the batch. With a batch for each step of expiry,
   // their fixed cost would keep a lagging member from catching up.
   const bool is_out_of_memory = !is_expiring && state_.memory.needs_persistence();
+  // A restart replays these bytes, so a batch that is much smaller does not wait for the maximum.
+  const uint64_t max_replay_bytes = state_.options.max_replay_bytes;
+  const uint64_t replay_limit_bytes =
+      std::clamp<uint64_t>(4 * rows.get_dirty_bytes(), max_replay_bytes / 32, max_replay_bytes);
   return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
          rows.get_dirty_bytes() >= batch_bytes || is_out_of_memory ||
-         rows.get_replay_bytes() >= state_.options.max_replay_bytes || is_durability_awaited();
+         rows.get_replay_bytes() >= replay_limit_bytes || is_durability_awaited();
 }
 
 // Whether a batch now would complete a shard move or let the logs of an old generation retire.

@@ -172,8 +172,12 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
                             manifest_->membership.team == membership.team && !must_preserve_copy_();
   const CopyCheckpointRequest request{.team = membership.team,
                                       .requires_complete_copy = deletes_copy};
-  const Result<uint64_t> byte_count = co_await receive_checkpoint(
-      context_, options_, source, request, get_engine_directory(manifest.engine_id), progress);
+  // Each block is one write and one sync.
+  const auto spool =
+      std::make_shared<StreamSpool>(context_, membership.team, 4 * options_.checkpoint_chunk_bytes);
+  const Result<uint64_t> byte_count =
+      co_await receive_checkpoint(context_, options_, source, request,
+                                  get_engine_directory(manifest.engine_id), progress, *spool);
   if (!byte_count.is_ok()) {
     if (byte_count.has_error(ErrorCode::disk_full)) co_await delete_partial_copy();
     co_return byte_count.get_error();
@@ -185,6 +189,7 @@ Task<Result<StoredReplica>> ReplicaStore::fetch_copy(Membership membership, Node
   Result<StoredReplica> stored = co_await open_directory(manifest.engine_id, membership.team, true);
   if (stored.is_ok()) {
     co_await replace_copy(manifest, *stored);
+    stored->spool = spool;
   } else {
     CIRRUS_PROBE("a copied checkpoint is damaged");
     context_.transport.send(source.get_storage_endpoint(), SuspectDamageMessage{});

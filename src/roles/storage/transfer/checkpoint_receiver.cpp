@@ -71,7 +71,7 @@ class CheckpointWriter {
     const bool is_sync_due = previous_offset / kSyncIntervalBytes != offset_ / kSyncIntervalBytes;
     if (!is_sync_due) return {};
     CIRRUS_RETURN_IF_ERROR(file_->sync());
-    return check_space();
+    return check_transfer_space(file_system_);
   }
 
   Status prepare_directory() {
@@ -90,18 +90,9 @@ class CheckpointWriter {
     return file_system_.rename(get_transfer_path(kPartialFileName), get_transfer_path(file_name_));
   }
 
-  // Like a compaction, a copy leaves half of the reserve to the other writers on the disk.
-  Status check_space() {
-    const Result<DiskSpace> space = file_system_.get_space();
-    CIRRUS_RETURN_IF_ERROR(space);
-    if (space->available_bytes >= compute_disk_reserve(space->total_bytes) / 2) return {};
-    return make_error(ErrorCode::disk_full, "only {} bytes are free for the checkpoint",
-                      space->available_bytes);
-  }
-
   Status open_next_file(const std::string& name) {
     CIRRUS_RETURN_IF_ERROR(file_ == nullptr ? prepare_directory() : finish_file());
-    CIRRUS_RETURN_IF_ERROR(check_space());
+    CIRRUS_RETURN_IF_ERROR(check_transfer_space(file_system_));
     auto file = file_system_.open_file(get_transfer_path(kPartialFileName), OpenMode::truncate);
     CIRRUS_RETURN_IF_ERROR(file);
     file_ = *std::move(file);
@@ -142,9 +133,18 @@ Task<Status> wait_for_writes(Runtime& runtime, std::deque<PendingWrite>& writes,
 
 }  // namespace
 
+Status check_transfer_space(FileSystem& file_system) {
+  const Result<DiskSpace> space = file_system.get_space();
+  CIRRUS_RETURN_IF_ERROR(space);
+  if (space->available_bytes >= compute_disk_reserve(space->total_bytes) / 2) return {};
+  return make_error(ErrorCode::disk_full, "only {} bytes are free for the checkpoint",
+                    space->available_bytes);
+}
+
 Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOptions& options,
                                           NodeInfo source, CopyCheckpointRequest request,
-                                          std::string directory, RebuildProgress& progress) {
+                                          std::string directory, RebuildProgress& progress,
+                                          StreamSpool& spool) {
   Runtime& runtime = context.runtime;
   Disk& disk = runtime.get_disk();
   const auto writer = std::make_shared<CheckpointWriter>(disk.get_file_system());
@@ -153,7 +153,7 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
                [&file_system = disk.get_file_system()] { return list_held_files(file_system); });
   request.held_files = co_await listing;
   request.supports_plain_values = true;
-  progress.record_held_files(request.held_files.size());
+  progress.record_held_files(request.held_files);
   auto stream = context.transport.open_stream(source.get_storage_endpoint(), request);
   std::deque<PendingWrite> writes;
   TransferPacer pacer(context, options, request.team);
@@ -171,6 +171,7 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
       co_return make_error(ErrorCode::malformed_message, "invalid checkpoint file name {}",
                            escape_bytes(chunk->file_name));
     }
+    if (chunk->base_version > 0) spool.start(chunk->base_version);
     if (chunk->is_held) {
       const auto file =
           std::ranges::find(request.held_files, chunk->file_name, &FileFingerprint::name);
@@ -184,6 +185,11 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
     const Status status =
         co_await wait_for_writes(runtime, writes, kMaxPendingWriteCount, progress);
     CIRRUS_CO_RETURN_IF_ERROR(status);
+  }
+  if (spool.is_trimmed()) {
+    CIRRUS_PROBE("the logs are trimmed past a checkpoint and its spool");
+    co_return make_error(ErrorCode::stream_trimmed,
+                         "the logs no longer continue the checkpoint; resume from a new one");
   }
   writes.push_back({disk.run(DiskLane::storage_background,
                              [writer, directory] { return writer->finish(directory); })});

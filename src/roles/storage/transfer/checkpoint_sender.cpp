@@ -1,6 +1,7 @@
 #include "roles/storage/transfer/checkpoint_sender.h"
 
 #include <deque>
+#include <set>
 
 #include "base/probe.h"
 #include "protocol/disk_format_2.h"
@@ -19,11 +20,7 @@ constexpr uint64_t kBytesPerObsoleteByte = 4;
 // One read at a time would limit a transfer by the latency of the disk.
 constexpr size_t kMaxPendingReadCount = 3;
 
-// After a transfer the sender keeps retaining the stream until the controller has had time to
-// learn of the receiver, whose own reports then hold the logs.
-constexpr Duration kRetentionHandover = 2s;
-
-// A transfer holds the trim version of the logs, and a receiver that loses power closes no stream.
+// A checkpoint keeps obsolete tables, and a receiver that loses power closes no stream.
 constexpr Duration kReceiverStallTimeout = 10s;
 
 Task<Status> wait_for_receiver(rpc::StreamWriter<CopyCheckpointRequest::Item>& writer) {
@@ -53,10 +50,9 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
         ErrorCode::unavailable, "the node cannot send a checkpoint of team {} now", request.team));
   }
   Runtime& runtime = state_.get_runtime();
-  const auto retention = retained_versions_.insert(state_.versions.get_durable());
   const std::string directory = get_checkpoint_directory(runtime.get_random().draw_bits());
   runtime.log(Severity::info, "storage_checkpoint_started", "team {} at or after version {}",
-              state_.team, *retention);
+              state_.team, state_.versions.get_durable());
   ++transfer_count_;
   const Status status = co_await send_checkpoint(directory, request, writer);
   --transfer_count_;
@@ -64,8 +60,6 @@ Task<> CheckpointSender::handle_copy_checkpoint(CopyCheckpointRequest request, W
 
   const Status removed = co_await remove_checkpoint(directory);
   if (!removed.is_ok()) state_.termination.fail(removed.get_error());
-  if (status.is_ok()) co_await sleep_for(kRetentionHandover);
-  retained_versions_.erase(retention);
 }
 
 // Each file has a job of its own, so that obsolete tables are deleted meanwhile.
@@ -89,6 +83,7 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
                                                const CopyCheckpointRequest& request,
                                                Writer& writer) {
   Disk& disk = state_.get_runtime().get_disk();
+  const Version base_version = state_.versions.get_durable();
   const auto creation = disk.run(DiskLane::storage_background,
                                  [&file_system = disk.get_file_system(), engine = state_.engine,
                                   directory]() -> Result<std::vector<std::string>> {
@@ -115,7 +110,8 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
         });
     const bool is_equal = co_await comparison;
     if (!is_equal) obsolete_bytes += held.byte_count;
-    if (is_equal && missing_names.erase(held.name) > 0) writer.write({held.name, {}, true});
+    if (is_equal && missing_names.erase(held.name) > 0)
+      writer.write({held.name, {}, true, base_version});
   }
   const Instant expiry_time = state_.get_runtime().get_time() + state_.options.checkpoint_lifetime;
   for (uint64_t sent_bytes = 0; const std::string& name : missing_names) {
@@ -125,7 +121,7 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
       co_return make_error(ErrorCode::timed_out,
                            "the checkpoint has expired; resume from a new one");
     }
-    const Result<uint64_t> file_bytes = co_await send_file(directory, name, writer);
+    const Result<uint64_t> file_bytes = co_await send_file(directory, name, base_version, writer);
     if (file_bytes.has_error(ErrorCode::io_error)) {
       state_.context.transport.send(state_.context.node.get_storage_endpoint(),
                                     SuspectDamageMessage{});
@@ -137,7 +133,7 @@ Task<Status> CheckpointSender::send_checkpoint(std::string directory,
 }
 
 Task<Result<uint64_t>> CheckpointSender::send_file(std::string directory, std::string name,
-                                                   Writer& writer) {
+                                                   Version base_version, Writer& writer) {
   Disk& disk = state_.get_runtime().get_disk();
   const auto opening =
       disk.run(DiskLane::storage_background,
@@ -163,7 +159,7 @@ Task<Result<uint64_t>> CheckpointSender::send_file(std::string directory, std::s
     const Status receiver_status = co_await wait_for_receiver(writer);
     CIRRUS_CO_RETURN_IF_ERROR(receiver_status);
     sent_bytes += data->size();
-    writer.write({name, *std::move(data)});
+    writer.write({name, *std::move(data), false, base_version});
     if (is_last) co_return sent_bytes;
   }
 }

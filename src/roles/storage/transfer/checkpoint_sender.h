@@ -1,24 +1,18 @@
 #pragma once
 
-#include <set>
-
 #include "roles/storage/replica_state.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "rpc/service.h"
 
 namespace cirrus::storage {
 
-// Sends checkpoints of the engine to teammates that rebuild their copy.
+// Sends checkpoints of the engine to teammates that rebuild their copy. It does not hold the logs
+// for them, so a release of the receiver permits a trim.
 class CheckpointSender {
  public:
   explicit CheckpointSender(ReplicaState& state) : state_(state) {}
 
   void add_handlers(rpc::Service& service);
-
-  // The logs must keep the stream after this version for the receivers; kNever if there is none.
-  Version get_retained_version() const {
-    return retained_versions_.empty() ? kNever : *retained_versions_.begin();
-  }
 
  private:
   using Writer = rpc::StreamWriter<CheckpointChunk>;
@@ -28,10 +22,10 @@ class CheckpointSender {
   Task<Status> send_checkpoint(std::string directory, const CopyCheckpointRequest& request,
                                Writer& writer);
   // Returns the size of the file.
-  Task<Result<uint64_t>> send_file(std::string directory, std::string name, Writer& writer);
+  Task<Result<uint64_t>> send_file(std::string directory, std::string name, Version base_version,
+                                   Writer& writer);
 
   ReplicaState& state_;
-  std::multiset<Version> retained_versions_;
   size_t transfer_count_ = 0;
 };
 

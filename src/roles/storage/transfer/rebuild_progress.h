@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "roles/storage/transfer/file_fingerprint.h"
 
 namespace cirrus::storage {
 
@@ -21,9 +22,11 @@ class RebuildProgress {
     failed_attempts_ = earlier.failed_attempts_;
   }
 
-  void record_held_files(size_t file_count) {
-    has_partial_copy_ = file_count > 0;
+  void record_held_files(const std::vector<FileFingerprint>& files) {
+    has_partial_copy_ = !files.empty();
     is_resuming_ = has_partial_copy_ && !has_failed_;
+    held_bytes_ = 0;
+    for (const FileFingerprint& file : files) held_bytes_ += file.byte_count;
   }
 
   // Requires: the attempt has written no bytes yet.
@@ -61,6 +64,8 @@ class RebuildProgress {
 
   // Whether the latest attempt was the first one, and found the files of an earlier rebuild.
   bool is_resuming() const { return is_resuming_; }
+  // The size of the files that the latest attempt has found.
+  uint64_t get_held_bytes() const { return held_bytes_; }
 
   // Whether the latest attempt has found or written any part of a checkpoint.
   bool has_partial_copy() const { return has_partial_copy_; }
@@ -91,6 +96,7 @@ class RebuildProgress {
   std::vector<Attempt> failed_attempts_;  // Only those that have progressed.
   std::optional<Instant> progress_time_;
   bool has_failed_ = false;
+  uint64_t held_bytes_ = 0;
   bool is_resuming_ = false;
   bool has_partial_copy_ = false;
 };

@@ -17,11 +17,13 @@ struct CheckpointChunk {
   Bytes data;
   // The receiver has this file already. All such chunks precede the others.
   bool is_held = false;
-  CIRRUS_FIELDS((1, file_name), (2, data), (3, is_held));
+  // A committed version at or before that of the checkpoint; 0 from a release before 0.5.0.
+  Version base_version = 0;
+  CIRRUS_FIELDS((1, file_name), (2, data), (3, is_held), (4, base_version));
 };
 
 // Streams the files of a new checkpoint of the node's copy of `team`, then ends with
-// end_of_stream. The node retains the team's stream from the checkpoint's version meanwhile.
+// end_of_stream.
 struct CopyCheckpointRequest {
   static constexpr rpc::MessageSpec kSpec{"storage.copy_checkpoint"};
   using Item = CheckpointChunk;

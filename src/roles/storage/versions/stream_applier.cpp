@@ -4,6 +4,7 @@
 #include "cluster/disaster_recovery/quarantine.h"
 #include "cluster/disaster_recovery/returned_logs.h"
 #include "roles/storage/transfer/copy_confirmation.h"
+#include "roles/storage/transfer/stream_spool.h"
 #include "runtime/combinators.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"
@@ -75,7 +76,9 @@ Task<> wait_for_view_change(ViewHolder& views) { co_await views.wait_for_change(
 
 }  // namespace
 
-Task<> StreamApplier::follow_stream() {
+Task<> StreamApplier::follow_stream(std::shared_ptr<StreamSpool> spool) {
+  if (spool != nullptr) co_await read_spool(*spool);
+  spool.reset();
   TaskGroup demand_tasks(state_.get_runtime().get_scheduler());
   demand_tasks.spawn(report_new_waiters());
   while (!state_.termination.is_stranded()) {
@@ -91,6 +94,20 @@ Task<> StreamApplier::follow_stream() {
 void StreamApplier::commit_received_versions(const HistoryPoint& point) {
   if (cursor_.has_value() && cursor_->mark_committed(point))
     state_.versions.advance_committed(point.version);
+}
+
+Task<> StreamApplier::read_spool(StreamSpool& spool) {
+  const VersionTracker& versions = state_.versions;
+  while (true) {
+    std::optional<StreamBatch> batch = co_await spool.read_next(versions.get_applied());
+    if (!batch.has_value() || state_.termination.is_stranded() ||
+        !spool.can_continue(versions.locate_version(versions.get_applied()))) {
+      co_return;
+    }
+    CIRRUS_PROBE("a rebuilt copy replays its spool");
+    const CursorBatch next{std::nullopt, *std::move(batch)};
+    co_await consume_batch(state_.context.views.get(), next);
+  }
 }
 
 // Succeeds only once the copy is stranded.

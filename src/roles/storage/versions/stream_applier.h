@@ -23,8 +23,8 @@ class StreamApplier {
  public:
   StreamApplier(ReplicaState& state, RowReader& reader) : state_(state), reader_(reader) {}
 
-  // Returns after it has reported a failure to the state.
-  Task<> follow_stream();
+  // Returns after it has reported a failure to the state. It begins with `spool`, if that is set.
+  Task<> follow_stream(std::shared_ptr<StreamSpool> spool);
 
   // Commits the applied versions up to `point`, although no log has confirmed them.
   // Requires: an accepted recovery plan keeps them.
@@ -67,6 +67,7 @@ class StreamApplier {
     Bytes value;
   };
 
+  Task<> read_spool(StreamSpool& spool);
   Task<Status> read_logs();
   Task<Status> read_returned_logs(Error end_of_logs);
   Task<> consume_batch(std::shared_ptr<const ClusterView> view, const CursorBatch& batch);

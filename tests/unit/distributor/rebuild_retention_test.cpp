@@ -1,0 +1,89 @@
+// The logs must not fill their disks for a member that a majority of its team can do without.
+
+#include "roles/storage/storage_options.h"
+#include "unit/distributor/cluster_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+// A copy takes about 100 s, and the writes would pause the logs after about 45 s.
+class SlowRebuild : public testing::Test {
+ protected:
+  static constexpr size_t kRowCount = 30;
+
+  static ClusterOptions make_options() {
+    ClusterOptions options = make_cluster_options(3);
+    options.roles.distributor->min_split_bytes = kMebibyte;
+    StorageOptions& storage = *options.roles.storage;
+    storage.checkpoint_chunk_bytes = 2 * kKibibyte;
+    storage.min_transfer_bytes_per_second = storage.max_transfer_bytes_per_second = 3000;
+    return options;
+  }
+
+  void SetUp() override {
+    for (size_t index = 0; index < kRowCount; ++index) ASSERT_EQ(describe(write_next_row()), "ok");
+    cluster_.get_world().run_for(45s);
+    ASSERT_EQ(describe(cluster_.wait_until_fully_replicated()), "ok");
+    for (size_t index = 0; index < 5; ++index)
+      cluster_.get_machines()[index].nodes[1]->get_device().capacity_bytes = 5 * kMebibyte;
+    members_ = cluster_.find_roles(RoleKind::storage);
+    cluster_.get_world().get_trace().add_observer([this](const TraceEvent& event) {
+      checkpoint_count_ += event.name == "storage_checkpoint_received" ? 1 : 0;
+    });
+  }
+
+  Status write_next_row() {
+    const uint64_t index = write_count_++;
+    return cluster_.set_value(std::to_string(index % kRowCount), Random(index).draw_bytes(10'000),
+                              1s);
+  }
+
+  // Returns the first error.
+  Status write_rows_for(Duration duration) {
+    World& world = cluster_.get_world();
+    for (const Duration end_time = world.get_time() + duration; world.get_time() < end_time;) {
+      CIRRUS_RETURN_IF_ERROR(write_next_row());
+      world.run_for(500ms);
+    }
+    return {};
+  }
+
+  SimulatedCluster cluster_{1, make_options()};
+  ProcessList members_;
+  uint64_t write_count_ = 0;
+  size_t checkpoint_count_ = 0;
+};
+
+TEST_F(SlowRebuild, OfANewDiskRefusesNoWriteAndEnds) {
+  members_[0]->crash();
+  members_[0]->wipe_disk();
+  members_[0]->restart();
+  ASSERT_EQ(describe(write_rows_for(280s)), "ok");
+  EXPECT_EQ(checkpoint_count_, 1);
+  EXPECT_EQ(describe(cluster_.wait_until_fully_replicated(15s)), "ok");
+}
+
+TEST_F(SlowRebuild, OfAReturningMemberRefusesNoWriteAndEnds) {
+  members_[0]->crash();
+  ASSERT_EQ(describe(write_rows_for(60s)), "ok");
+  members_[0]->restart();
+  ASSERT_EQ(describe(write_rows_for(280s)), "ok");
+  EXPECT_EQ(checkpoint_count_, 1);
+  EXPECT_EQ(describe(cluster_.wait_until_fully_replicated(15s)), "ok");
+}
+
+TEST_F(SlowRebuild, IsNotNeededByTwoAbsentMembersWhoseTeamRefusesGrowth) {
+  members_[0]->crash();
+  members_[1]->crash();
+  const Status status = write_rows_for(100s);
+  ASSERT_EQ(describe(status), "disk_full");
+  EXPECT_NE(status.get_error().message.find("too few copies"), std::string::npos);
+  members_[0]->restart();
+  members_[1]->restart();
+  cluster_.get_world().run_for(20s);
+  EXPECT_EQ(describe(write_rows_for(10s)), "ok");
+  EXPECT_EQ(checkpoint_count_, 0);
+}
+
+}  // namespace
+}  // namespace cirrus::simulator
