@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kSufficientWidth = 50ms;
+// Once the time is certain, further answers that could narrow it are awaited for this long.
+constexpr Duration kNarrowingTimeout = 20ms;
 
 struct ClockBounds {
   std::vector<TimeBounds> wall;
@@ -25,11 +27,27 @@ ClockBounds list_bounds(const std::vector<ClockReading>& readings, const ClockSt
   return bounds;
 }
 
+// The median of the wall clocks, without their steps since the start of each rebooted coordinator.
+std::optional<TimeBounds> bound_time_since_reboots(const std::vector<ClockReading>& readings,
+                                                   size_t clock_count, const ClockState& state) {
+  std::vector<TimeBounds> bounds;
+  for (ClockReading reading : readings) {
+    if (!reading.is_coordinator) continue;
+    WallClockReply& reply = reading.reply;
+    if (reply.initial_boot_time.has_value() &&
+        std::ranges::count(state.anchors, reading.node, &ClockAnchor::node) > 0) {
+      reply.time = *reply.initial_boot_time + reply.time_since_boot;
+    }
+    bounds.push_back(reading.get_wall_bounds(state));
+  }
+  return bound_median(bounds, clock_count);
+}
+
 bool are_readings_sufficient(const std::vector<ClockReading>& readings, size_t clock_count,
-                             const ClockState& state) {
-  const auto is_median_known = [clock_count](const std::vector<TimeBounds>& bounds) {
+                             const ClockState& state, Duration max_width) {
+  const auto is_median_known = [clock_count, max_width](const std::vector<TimeBounds>& bounds) {
     const std::optional<TimeBounds> median = bound_median(bounds, clock_count);
-    return median.has_value() && median->get_width() <= kSufficientWidth;
+    return median.has_value() && median->get_width() <= max_width;
   };
   const ClockBounds bounds = list_bounds(readings, state);
   return is_median_known(bounds.wall) && (state.anchors.empty() || is_median_known(bounds.elapsed));
@@ -84,24 +102,33 @@ std::optional<TimeBounds> ClockReading::find_elapsed_bounds(const ClockState& st
   return TimeBounds{time - round_trip, time};
 }
 
+size_t count_silent_anchors(const std::vector<ClockReading>& readings, const ClockState& state) {
+  return std::ranges::count_if(state.anchors, [&](const ClockAnchor& anchor) {
+    return std::ranges::count(readings, anchor.node, &ClockReading::node) == 0;
+  });
+}
+
 std::optional<ClockMeasurement> combine_readings(const std::vector<ClockReading>& readings,
                                                  size_t clock_count, const ClockState& state) {
   const ClockBounds bounds = list_bounds(readings, state);
   const std::optional<TimeBounds> wall = bound_median(bounds.wall, clock_count);
   if (!wall.has_value()) return std::nullopt;
-  // A rebooted machine does not know the elapsed time, and so has no vote on it.
-  const TimeBounds elapsed = bound_median(bounds.elapsed, bounds.elapsed.size()).value_or(*wall);
-  const auto is_silent = [&](const ClockAnchor& anchor) {
-    return std::ranges::count(readings, anchor.node, &ClockReading::node) == 0;
-  };
+  const size_t silent_count = count_silent_anchors(readings, state);
+  // A rebooted machine does not know the elapsed time, and so has no vote on it. A silent one may
+  // have either extreme, unless that would leave no majority.
+  const size_t voter_count =
+      bounds.elapsed.size() + (silent_count < bounds.elapsed.size() ? silent_count : 0);
+  const TimeBounds elapsed = bounds.elapsed.empty()
+                                 ? *bound_time_since_reboots(readings, clock_count, state)
+                                 : *bound_median(bounds.elapsed, voter_count);
   // Nodes of 0.4.0 never get an anchor, so their cluster must do without one.
   const auto has_boot_clock = [](const ClockReading& reading) {
     return reading.reply.machine_boot_id != 0;
   };
-  const bool is_anchor_awaited = bounds.elapsed.empty() &&
-                                 std::ranges::any_of(state.anchors, is_silent) &&
-                                 std::ranges::all_of(readings, has_boot_clock);
-  return ClockMeasurement{*wall, elapsed, state.wall_offset, is_anchor_awaited};
+  const bool is_anchor_awaited =
+      bounds.elapsed.empty() && silent_count > 0 && std::ranges::all_of(readings, has_boot_clock);
+  return ClockMeasurement{*wall, elapsed, state.wall_offset, is_anchor_awaited,
+                          state.setback_count};
 }
 
 Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
@@ -110,7 +137,7 @@ Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
   Runtime& runtime = transport.get_runtime();
   Condition answered;
   const Instant start_time = runtime.get_current_time();
-  const Instant end_time = runtime.get_time() + kRequestTimeout;
+  Instant end_time = runtime.get_time() + kRequestTimeout;
   std::list<std::pair<ClockReading, rpc::Call<WallClockReply>>> calls;
   const auto request_reading = [&](const ClockReading& reading) {
     calls.emplace_back(reading,
@@ -134,12 +161,15 @@ Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
       readings.push_back(reading);
       return true;
     });
-    const Duration timeout = end_time - runtime.get_time();
-    if (calls.empty() || timeout <= 0s ||
-        (scope == ReadingScope::sufficient &&
-         are_readings_sufficient(readings, coordinators.size(), state))) {
-      co_return readings;
+    const auto is_time_known = [&](Duration max_width) {
+      return scope == ReadingScope::sufficient &&
+             are_readings_sufficient(readings, coordinators.size(), state, max_width);
+    };
+    if (is_time_known(ClockMeasurement::kMaxWidth)) {
+      end_time = std::min(end_time, runtime.get_time() + kNarrowingTimeout);
     }
+    const Duration timeout = end_time - runtime.get_time();
+    if (calls.empty() || timeout <= 0s || is_time_known(kSufficientWidth)) co_return readings;
     co_await answered.wait(timeout);
   }
 }

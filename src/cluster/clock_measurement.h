@@ -4,7 +4,7 @@
 //
 // That time has two sources: the median wall clock, less ClockState::wall_offset, and the median of
 // the anchored boot clocks. A deadline has passed only if both say so. Without any anchor, as after
-// a reboot of all coordinators, the wall clocks alone measure the time since the last one.
+// a reboot of all coordinators, the boot clocks continue the wall clocks of the processes' starts.
 
 #include <optional>
 #include <vector>
@@ -38,9 +38,11 @@ struct ClockMeasurement {
   TimeBounds wall;  // Without `wall_offset`.
   TimeBounds elapsed;
   Duration wall_offset{};
-  // Only nodes that have not answered may know the elapsed time. `elapsed` then repeats `wall`.
+  // Only nodes that have not answered may know the elapsed time.
   bool is_anchor_awaited = false;
-  CIRRUS_FIELDS((1, wall), (2, elapsed), (3, wall_offset), (4, is_anchor_awaited));
+  uint64_t setback_count = 0;  // Of the ClockState.
+  CIRRUS_FIELDS((1, wall), (2, elapsed), (3, wall_offset), (4, is_anchor_awaited),
+                (5, setback_count));
 
   // False if the clocks that have not answered could change the time by over kMaxWidth.
   bool is_certain() const { return !is_anchor_awaited && wall.get_width() <= kMaxWidth; }
@@ -65,6 +67,8 @@ struct ClockReading {
   TimeBounds get_wall_bounds(const ClockState& state) const;
   std::optional<TimeBounds> find_elapsed_bounds(const ClockState& state) const;
 };
+
+size_t count_silent_anchors(const std::vector<ClockReading>& readings, const ClockState& state);
 
 // Empty unless `readings` are from a majority of the `clock_count` coordinators.
 std::optional<ClockMeasurement> combine_readings(const std::vector<ClockReading>& readings,

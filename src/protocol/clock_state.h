@@ -27,7 +27,9 @@ struct ClockState {
   Duration wall_offset{};
   // At most one for each coordinator. A former one keeps its own until most successors have one.
   std::vector<ClockAnchor> anchors;
-  CIRRUS_STORED_FIELDS((1, wall_offset), (2, anchors));
+  // How often the cluster's time has been set back. It changes only with a new generation.
+  uint64_t setback_count = 0;
+  CIRRUS_STORED_FIELDS((1, wall_offset), (2, anchors), (3, setback_count));
 
   friend bool operator==(const ClockState&, const ClockState&) = default;
 };

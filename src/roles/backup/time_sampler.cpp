@@ -7,6 +7,7 @@ namespace cirrus::backup {
 namespace {
 
 constexpr Duration kRequestTimeout = 1s;
+constexpr Duration kComparisonTimeout = 250ms;
 constexpr size_t kMaxSampleCount = 100'000;
 
 // The upper bound labels a sample, so that its version includes no commit after its time.
@@ -73,6 +74,7 @@ Task<> TimeSampler::sample_versions(Duration interval) {
     auto call = context_.transport.call(proxies[proxy_index % proxies.size()].get_endpoint(),
                                         ReadVersionRequest{.transaction_count = 0});
     const Result<ReadVersionReply> reply = co_await call.get_result(kRequestTimeout);
+    co_await clock_.compare_clocks(kComparisonTimeout);
     measure_time();
     if (!reply.is_ok()) ++proxy_index;
     if (!reply.is_ok() || !measured_time_.has_value()) continue;

@@ -31,7 +31,8 @@ Task<Result<MeasureClocksReply>> Worker::handle_measure_clocks(MeasureClocksRequ
 
 Result<WallClockReply> Worker::handle_read_wall_clock(const WallClockRequest& /*request*/) {
   const auto [machine_boot_id, time_since_boot] = context_.runtime.read_boot_clock();
-  return WallClockReply{context_.runtime.read_wall_clock(), machine_boot_id, time_since_boot};
+  return WallClockReply{context_.runtime.read_wall_clock(), machine_boot_id, time_since_boot,
+                        initial_boot_time_};
 }
 
 Task<Result<Repository>> Worker::begin_task(Semaphore::Permit& permit,

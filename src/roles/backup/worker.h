@@ -32,6 +32,8 @@ class Worker {
 
   RoleContext context_;
   const BackupOptions& options_;
+  UnixTime initial_boot_time_ =
+      context_.runtime.read_wall_clock() - context_.runtime.read_boot_clock().time_since_boot;
   std::optional<Repository> repository_;
   ObjectSizeLimit page_object_limit_{options_.object_bytes};
   // Smaller objects reach the store sooner, over more connections.

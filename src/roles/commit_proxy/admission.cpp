@@ -86,7 +86,8 @@ Status Admission::check_permission(const CommitRequest& request,
 
 bool Admission::needs_sweep_conflicts(const CommitRequest& request,
                                       const RequestSummary& summary) const {
-  if (request.do_mutations_conflict || !summary.can_grow) return false;
+  if (request.do_mutations_conflict || summary.are_all_writes_listed || !summary.can_grow)
+    return false;
   const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
   return tenant != nullptr && tenant->expiry != ExpiryState::unused;
 }

@@ -33,18 +33,20 @@ ExpiryGate::ExpiryGate(const RoleContext& context, const Metadata& metadata, Con
       tasks_(context.runtime.get_scheduler()) {}
 
 void ExpiryGate::add_transaction(TransactionPointer transaction) {
-  if (transaction->request.expiry_spans.empty() || prepare_commit(transaction->request)) {
-    return consume_(std::move(transaction));
-  }
-  if (held_.size() == kMaxHeldCount) return transaction->responder.fail(make_hold_error());
+  if (transaction->request.expiry_spans.empty()) return consume_(std::move(transaction));
+  const uint64_t number = has_time_to_live(transaction->request) ? clock_.request_comparison() : 0;
+  HeldCommit commit{std::move(transaction), number};
+  if (prepare_commit(commit)) return consume_(std::move(commit.transaction));
+  if (held_.size() == kMaxHeldCount) return commit.transaction->responder.fail(make_hold_error());
   CIRRUS_PROBE("a commit with deadlines is held");
-  transaction->queue_time = context_.runtime.get_time();
-  held_.push_back(std::move(transaction));
+  commit.transaction->queue_time = context_.runtime.get_time();
+  held_.push_back(std::move(commit));
   if (held_.size() == 1) tasks_.spawn(release_held_transactions());
 }
 
-bool ExpiryGate::prepare_commit(const CommitRequest& request) {
-  const bool has_time = !has_time_to_live(request) || clock_.find_time().has_value();
+bool ExpiryGate::prepare_commit(const HeldCommit& commit) {
+  const CommitRequest& request = commit.transaction->request;
+  const bool has_time = clock_.has_comparison(commit.comparison_number);
   const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
   // The admission refuses the commit of a missing or locked tenant.
   if (tenant == nullptr || tenant->is_read_only() || tenant->expiry != ExpiryState::unused) {
@@ -65,14 +67,16 @@ Task<> ExpiryGate::enable_expiry(TenantId tenant) {
 
 Task<> ExpiryGate::release_held_transactions() {
   do {
-    co_await sleep_for(kCheckInterval);
-    for (TransactionPointer& transaction : std::exchange(held_, {})) {
-      if (prepare_commit(transaction->request)) {
-        consume_(std::move(transaction));
-      } else if (context_.runtime.get_time() - transaction->queue_time >= kMaxHoldDuration) {
-        transaction->responder.fail(make_hold_error());
+    co_await clock_.wait_for_comparison(kCheckInterval);
+    for (HeldCommit& commit : std::exchange(held_, {})) {
+      if (prepare_commit(commit)) {
+        consume_(std::move(commit.transaction));
+      } else if (context_.runtime.get_time() - commit.transaction->queue_time >= kMaxHoldDuration) {
+        commit.transaction->responder.fail(make_hold_error());
       } else {
-        held_.push_back(std::move(transaction));
+        // The comparison may have failed.
+        if (!clock_.has_comparison(commit.comparison_number)) clock_.keep_comparing();
+        held_.push_back(std::move(commit));
       }
     }
   } while (!held_.empty());

@@ -10,7 +10,7 @@
 namespace cirrus::commit_proxy {
 
 // Holds a commit with deadlines until the metadata says that its tenant uses expiry, and the proxy
-// knows the cluster's time. Every other commit passes at once.
+// has measured the cluster's time since its arrival. Every other commit passes at once.
 class ExpiryGate {
  public:
   using Consumer = std::function<void(TransactionPointer)>;
@@ -25,8 +25,13 @@ class ExpiryGate {
   UnixTime get_timestamp() const { return clock_.extrapolate_latest_time().value_or(UnixTime()); }
 
  private:
-  // Starts what `request` lacks.
-  bool prepare_commit(const CommitRequest& request);
+  struct HeldCommit {
+    TransactionPointer transaction;
+    uint64_t comparison_number = 0;  // 0 if it needs no time.
+  };
+
+  // Starts what `commit` lacks.
+  bool prepare_commit(const HeldCommit& commit);
   Task<> enable_expiry(TenantId tenant);
   Task<> release_held_transactions();
 
@@ -34,7 +39,7 @@ class ExpiryGate {
   const Metadata& metadata_;
   Consumer consume_;
   ClusterClock clock_;
-  std::deque<TransactionPointer> held_;
+  std::deque<HeldCommit> held_;
   std::set<TenantId> enabling_tenants_;
   TaskGroup tasks_;
 };

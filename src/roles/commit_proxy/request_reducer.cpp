@@ -70,6 +70,7 @@ Task<> RequestReducer::reduce_tenant_queue(TenantId tenant) {
       request.read_ranges = co_await coarsen_ranges(request.read_ranges);
     }
     if (has_too_many_writes(*transaction)) {
+      transaction->summary.are_all_writes_listed = request.do_mutations_conflict;
       co_await list_write_ranges(request);
       request.write_ranges = co_await coarsen_ranges(request.write_ranges);
       transaction->summary.are_versionstamped_keys_listed = true;

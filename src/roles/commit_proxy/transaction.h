@@ -34,6 +34,8 @@ struct RequestSummary {
   bool can_remove = false;
   // Whether the reduction has covered the versionstamped keys with write conflict ranges.
   bool are_versionstamped_keys_listed = false;
+  // Whether it has so covered every mutation, although `do_mutations_conflict` is now false.
+  bool are_all_writes_listed = false;
   // Whether the client sent no read conflict range, so that any is the GrowthChecker's.
   bool has_only_added_reads = false;
   // Whether the value of some set may differ from its stored form.

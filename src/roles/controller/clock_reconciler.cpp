@@ -70,6 +70,15 @@ void accept_step(Duration step, ClockState& state) {
   const Duration setback = std::max<Duration>(-(state.wall_offset + step), 0s);
   state.wall_offset += step + setback;
   for (ClockAnchor& anchor : state.anchors) anchor.boot_time -= setback;
+  if (setback > 0s) ++state.setback_count;
+}
+
+// If so, any new anchor could move the median that other nodes measure.
+bool do_silent_nodes_decide(const ClockMeasurement& measurement,
+                            const std::vector<ClockReading>& readings, const ClockState& state) {
+  return measurement.is_anchor_awaited ||
+         (measurement.elapsed.get_width() > ClockMeasurement::kTolerance &&
+          count_silent_anchors(readings, state) > 0);
 }
 
 Duration get_midpoint(const TimeBounds& bounds) { return bounds.earliest + bounds.get_width() / 2; }
@@ -108,7 +117,7 @@ Task<> ClockReconciler::reconcile_periodically() {
         co_await read_clocks(context_.transport, coordinators, base, ReadingScope::all);
     std::optional<ClockMeasurement> measurement =
         combine_readings(readings, coordinators.size(), base);
-    if (measurement.has_value() && !measurement->is_anchor_awaited) {
+    if (measurement.has_value() && !do_silent_nodes_decide(*measurement, readings, base)) {
       awaiting_comparison_count_ = 0;
     } else if (measurement.has_value()) {
       CIRRUS_PROBE("only silent nodes may know the elapsed time");

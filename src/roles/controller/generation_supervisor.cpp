@@ -202,6 +202,7 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
   for (;;) {
     co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
     std::optional<Fault> fault = reconciler_.find_recovery_reason(view_);
+    if (!fault && context_.store.has_clock_setback()) fault = {"the cluster's time is set back"};
     if (!fault) continue;
     if (fault->is_improvement && !improvements_.is_available(context_.registry.get_clock())) {
       CIRRUS_PROBE("an improvement waits for the next recovery");

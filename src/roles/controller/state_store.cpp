@@ -57,7 +57,8 @@ Task<Status> StateStore::write(ClusterState state) {
 
 ClusterState StateStore::begin_change() {
   ClusterState state = state_;
-  if (state.clock == clock_proposal_.base) state.clock = clock_proposal_.state;
+  if (state.clock == clock_proposal_.base && !has_clock_setback())
+    state.clock = clock_proposal_.state;
   decided_requests_.clear();
   std::erase_if(waiting_requests_, kIsAbandoned);
   if (waiting_requests_.empty()) return state;

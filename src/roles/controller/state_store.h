@@ -32,6 +32,16 @@ class StateStore {
     clock_proposal_ = {std::move(base), std::move(state)};
   }
 
+  // Only the write of a new generation sets the cluster's time back. A node that has a commit with
+  // a deadline in the new time thus also has the view with that time.
+  bool has_clock_setback() const {
+    return state_.clock == clock_proposal_.base &&
+           clock_proposal_.state.setback_count != state_.clock.setback_count;
+  }
+  void apply_clock_setback(ClusterState& state) const {
+    if (has_clock_setback()) state.clock = clock_proposal_.state;
+  }
+
   // Whether begin_change() would decide a request during a recovery.
   bool has_request_for_recovery() const;
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 2s;
 constexpr Duration kRelayTimeout = 10s;
+constexpr size_t kMaxEnabledTenantCount = 1000;
 
 }  // namespace
 
@@ -129,11 +130,30 @@ Task<Result<rpc::Empty>> BackupService::handle_change_lock(ChangeTenantLockReque
       [&](const Metadata& metadata) { return plan_lock_change(metadata, request); });
 }
 
+// One delta serves all waiting tenants. If it fails, their proxies repeat the requests.
 Task<Result<rpc::Empty>> BackupService::handle_enable_expiry(EnableExpiryRequest request) {
-  co_return co_await commit_edit([&](const Metadata& metadata) {
-    return plan_expiry_change(metadata, request.tenant, ExpiryState::unused,
-                              get_state().expiry_suspension_id);
-  });
+  if (!enabling_tenants_.insert(request.tenant).second) co_return rpc::Empty{};
+  const Mutex::Guard guard = co_await enabling_mutex_.lock();
+  while (enabling_tenants_.contains(request.tenant)) {
+    std::vector<TenantId> tenants;
+    while (!enabling_tenants_.empty() && tenants.size() < kMaxEnabledTenantCount) {
+      tenants.push_back(enabling_tenants_.extract(enabling_tenants_.begin()).value());
+    }
+    static_cast<void>(co_await commit_edit(
+        [&](const Metadata& metadata) { return plan_expiry_activations(metadata, tenants); }));
+  }
+  co_return rpc::Empty{};
+}
+
+Changes BackupService::plan_expiry_activations(const Metadata& metadata,
+                                               const std::vector<TenantId>& tenants) const {
+  Changes changes;
+  for (const TenantId tenant : tenants) {
+    const Result<Changes> change =
+        plan_expiry_change(metadata, tenant, ExpiryState::unused, get_state().expiry_suspension_id);
+    if (change.is_ok()) changes.insert(changes.end(), change->begin(), change->end());
+  }
+  return changes;
 }
 
 Task<Result<rpc::Empty>> BackupService::handle_resume_expiry(ResumeExpiryRequest request) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "backup/tenant_copy_messages.h"
 #include "cluster/audit/audit_log.h"
 #include "protocol/backup_messages.h"
@@ -39,6 +41,8 @@ class BackupService {
   // Requires: a successful synchronize_metadata().
   LeaseContext make_lease_context() const;
   Task<Result<rpc::Empty>> commit_edit(Edit edit);
+  Changes plan_expiry_activations(const Metadata& metadata,
+                                  const std::vector<TenantId>& tenants) const;
   Task<> maintain_periodically();
   Task<> expire_leases();
   Task<> record_expiry_suspensions();
@@ -49,6 +53,9 @@ class BackupService {
   Version read_version_ = 0;  // Of the last synchronize_metadata().
   // The metadata of this salvage has had all its suspensions of expiry recorded.
   std::optional<Version> suspended_salvage_version_;
+  // The tenants that wait for their first expiry, and the lock of the delta for some of them.
+  std::set<TenantId> enabling_tenants_;
+  Mutex enabling_mutex_;
   AuditedHandlers audited_handlers_{context_.runtime};
   TaskGroup tasks_;
 };

@@ -45,6 +45,11 @@ Task<Status> MetadataEditor::commit(Edit edit, ProposeDeltaRequest request) {
   }
 }
 
+Task<Status> MetadataEditor::commit_client_edit(Edit edit, ProposeDeltaRequest request) {
+  const Mutex::Guard guard = co_await client_mutex_.lock();
+  co_return co_await commit(std::move(edit), std::move(request));
+}
+
 Task<Version> MetadataEditor::synchronize() {
   while (true) {
     const Result<Version> read_version = co_await try_to_synchronize();

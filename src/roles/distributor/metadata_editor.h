@@ -30,6 +30,10 @@ class MetadataEditor {
   // from another run of `edit` would hide that the delta may still apply.
   Task<Status> commit(Edit edit, ProposeDeltaRequest request = {});
 
+  // Like commit(), for the requests of clients. They wait in a queue of their own, so that however
+  // many there are, a repair or a quota's verdict waits for at most one of them.
+  Task<Status> commit_client_edit(Edit edit, ProposeDeltaRequest request = {});
+
   // Returns a read version, once the follower has every delta acknowledged before the call.
   Task<Version> synchronize();
 
@@ -45,6 +49,7 @@ class MetadataEditor {
   GenerationId generation_;
   int64_t own_delta_count_ = 0;
   Mutex mutex_;
+  Mutex client_mutex_;
 };
 
 }  // namespace cirrus::distributor

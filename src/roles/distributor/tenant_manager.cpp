@@ -89,7 +89,7 @@ Task<Status> TenantManager::commit_once(const Request& request, Edit edit,
     if (recorded_status.has_value()) return Error{ErrorCode::operation_cancelled, {}};
     return edit(metadata);
   };
-  const Status status = co_await editor_.commit(edit_once, std::move(proposal));
+  const Status status = co_await editor_.commit_client_edit(edit_once, std::move(proposal));
   co_return recorded_status.value_or(status);
 }
 
@@ -110,7 +110,7 @@ Task<Result<RequestOutcome>> TenantManager::handle_cancel(CancelTenantChangeRequ
                       request.metadata_version, outcomes.begin_version);
   };
   const ProposeDeltaRequest proposal{{.request_outcome = outcome}};
-  const Status status = co_await editor_.commit(cancel_change, proposal);
+  const Status status = co_await editor_.commit_client_edit(cancel_change, proposal);
   if (!status.has_error(ErrorCode::operation_cancelled)) CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return outcome;
 }

@@ -25,6 +25,7 @@ ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions
       tenants(stored.tenants),
       rows(stored.marker.version, context.runtime.get_random().draw_bits(),
            MemoryBudget(options.memory_bytes).get_max_value_cache_bytes()),
+      deadlines(stored.deadlines),
       traffic(options.traffic_sample_interval, context.runtime.get_random().draw_bits(),
               context.runtime.get_time(), std::bind_front(report_surge, context)) {}
 

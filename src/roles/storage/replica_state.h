@@ -30,6 +30,11 @@ struct ReplicaState {
   // Requires: `version` is applied.
   Status check_readable(BytesView begin, BytesView end, Version version) const;
 
+  // See DeadlineIndex::record_read_version().
+  void record_deadline_read(Version version) {
+    deadlines.record_read_version(context.views.get()->state.history, team, version);
+  }
+
   const RoleContext context;
   const StorageOptions& options;
   const TeamId team;
@@ -39,9 +44,9 @@ struct ReplicaState {
   ShardHistory shards;
   TenantSet tenants;
   RowTable rows;
-  MemoryManager memory{rows, options};
+  DeadlineIndex deadlines;
+  MemoryManager memory{rows, deadlines, options};
   WatchIndex watches;
-  DeadlineIndex deadlines{options.memory_bytes / 32};
   ClusterClock clock{context};
   TrafficSampler traffic;
   TransferPacer transfers{context, options, team};

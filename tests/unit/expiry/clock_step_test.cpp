@@ -167,6 +167,88 @@ TEST_F(ClockStep, ALastingBackwardStepIsAccepted) {
   EXPECT_TRUE(has_key("distant"));
 }
 
+TEST_F(ClockStep, AMemberThatMissesTheAcceptanceOfABackwardStepExpiresNothing) {
+  set_wall_clock_errors(-kStep);
+  world_.run_for(55s);
+  const ClusterView view = *cluster_.inspect().view;
+  // The members follow their stream, but receive no view.
+  const ProcessList members = cluster_.find_roles(RoleKind::storage);
+  for (Process* member : members) {
+    network_.delay_traffic(cluster_.get_process(view.controller), *member, 400ms);
+  }
+  const auto is_accepted = [&] {
+    return cluster_.inspect().view.value_or(view).state.clock.setback_count == 1;
+  };
+  while (!is_accepted()) world_.run_for(10ms);
+  EXPECT_GT(cluster_.inspect().view->get_generation().id, view.get_generation().id);
+  set_wall_clock_errors(0s);
+  for (int count = 0; count < 30; ++count) {
+    set_expiring(fmt::format("row/{}", count), 24h);
+    world_.run_for(100ms);
+  }
+  world_.run_for(5s);
+  EXPECT_EQ(count_rows(), 30);
+}
+
+TEST_F(ClockStep, AStepDuringARecoveryAfterARebootOfAllMachinesExpiresNothing) {
+  const ProcessList members = cluster_.find_roles(RoleKind::storage);
+  for (Process* node : cluster_.get_nodes()) node->lose_power();
+  for (Process* node : cluster_.get_nodes()) {
+    if (std::ranges::count(members, node) == 0) node->restart();
+  }
+  world_.run_for(10s);
+  set_wall_clock_errors(kStep);
+  world_.run_for(4s);
+  for (Process* member : members) member->restart();
+  world_.run_for(8s);
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+}
+
+TEST_F(ClockStep, APauseThatAllClocksOfAProxyOmitShortensNoLaterTimeToLive) {
+  constexpr Duration kPause = 400ms;
+  const ProcessList proxies = cluster_.find_roles(RoleKind::commit_proxy);
+  for (int count = 1; count <= 4; ++count) {
+    set_expiring("earlier", 1h);
+    world_.run_for(100ms);
+    proxies.front()->suspend_machine(kPause);
+    proxies.front()->set_wall_clock_error(-count * kPause);
+    expect_punctual_expiry();
+  }
+}
+
+TEST_F(ClockStep, BootClocksThatStandStillShortenNoLaterTimeToLive) {
+  constexpr Duration kPause = 700ms;
+  const ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  for (int count = 0; count < 6; ++count) {
+    for (Process* node : coordinators) node->pause();
+    world_.run_for(kPause);
+    for (Process* node : coordinators) {
+      node->advance_boot_clock(-kPause);
+      node->resume();
+    }
+    const Duration start_time = world_.get_time();
+    set_expiring("session", 200ms);
+    const bool is_present = has_key("session");
+    world_.run_for(std::max<Duration>(start_time + 190ms - world_.get_time(), 0s));
+    EXPECT_TRUE((is_present && has_key("session")) || world_.get_time() > start_time + 200ms);
+    world_.run_for(1300ms);
+  }
+}
+
+TEST_F(ClockStep, NoAnchorMovesWhileSilentCoordinatorsDecideTheMedian) {
+  const ClusterView view = *cluster_.inspect().view;
+  ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  std::erase(coordinators, &cluster_.get_process(view.controller));
+  coordinators[0]->pause();
+  coordinators[1]->pause();
+  for (Process* node : coordinators | std::views::take(3)) node->advance_boot_clock(-8s);
+  world_.run_for(4s);
+  for (const ClockAnchor& anchor : cluster_.inspect().view->state.clock.anchors) {
+    EXPECT_EQ(std::ranges::count(view.state.clock.anchors, anchor), 1);
+  }
+}
+
 TEST_F(ClockStep, AJumpOfAllBootClocksExpiresNothing) {
   for (Process* node : cluster_.get_nodes()) node->advance_boot_clock(kStep);
   world_.run_for(kAcceptanceDelay);

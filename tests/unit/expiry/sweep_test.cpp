@@ -3,6 +3,7 @@
 #include "cluster/cluster_clock.h"
 #include "protocol/proxy_messages.h"
 #include "restore/backup_client.h"
+#include "runtime/combinators.h"
 #include "simulator/cluster/message_tap.h"
 #include "unit/distributor/cluster_fixture.h"
 #include "unit/expiry/expiry_fixture.h"
@@ -55,6 +56,7 @@ class Sweep : protected TapHolder, public ExpiryFixture {
   const ProcessList proxies = cluster_.find_roles(RoleKind::commit_proxy);
   const ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
   size_t sweep_commit_count = 0;
+  size_t conflicted_commit_count = 0;
 };
 
 TEST_F(Sweep, ARenewalThatCommitsFirstAbortsTheClear) { renew_during_sweep(false); }
@@ -121,6 +123,44 @@ TEST_F(SweepOfOneTeam, ThePaceKeepsUpWithASteadyLoad) {
   }
   world_.run_for(2s);
   EXPECT_EQ(count_rows(), 0);
+}
+
+TEST_F(Sweep, ACommitWhoseConflictRangesAreCoarsenedAbortsNoUnrelatedSweep) {
+  set_expiring("session", 1s);
+  tap.subscribe<CommitRequest>(TapPoint::request_sent, [this](const auto& call) {
+    if (!call.decode_request().is_internal) return;
+    conflicted_commit_count += call.decode_request().conflict_count > 0 ? 1 : 0;
+    ++sweep_commit_count;
+    for (Process* proxy : proxies) network_.delay_traffic(call.process, *proxy, 300ms);
+  });
+  ASSERT_TRUE(world_.run_until([&] { return sweep_commit_count > 0; }, 5s));
+  commit_writes([](Transaction& transaction) {
+    for (int index = 0; index < 26'000; ++index) transaction.set(fmt::format("bulk/{}", index), "");
+  });
+  world_.run_for(2s);
+  EXPECT_FALSE(has_key("session"));
+  EXPECT_EQ(conflicted_commit_count, 0);
+}
+
+TEST_F(Sweep, TheFirstDeadlinesOfManyTenantsShareDeltas) {
+  constexpr int kTenantCount = 200;
+  std::deque<Transaction> transactions;
+  for (int index = 0; index < kTenantCount; ++index) {
+    const Bytes name = fmt::format("tenant-{}", index);
+    ASSERT_EQ(run_to_outcome(database_.create_tenant(name)), "ok");
+    transactions.emplace_back(database_, database_.open_tenant(name));
+  }
+  const MetadataVersion version = cluster_.inspect_with_metadata().metadata->get_version();
+  std::vector<Task<Status>> commits;
+  for (Transaction& transaction : transactions) {
+    transaction.set_time_to_live(1h);
+    transaction.set("session", "");
+    commits.push_back(transaction.commit());
+  }
+  for (const Status& status : cluster_.run(run_all(std::move(commits)))) {
+    EXPECT_EQ(get_outcome_name(status), "ok");
+  }
+  EXPECT_LT(cluster_.inspect_with_metadata().metadata->get_version(), version + kTenantCount / 10);
 }
 
 TEST_F(Sweep, QuotasDoNotStopIt) {

@@ -1,6 +1,7 @@
 // skip_claimed spreads consumers over the rows, and never hides a row from all of them.
 
 #include "protocol/claim_messages.h"
+#include "restore/backup_client.h"
 #include "unit/transactions/transaction_fixture.h"
 
 namespace cirrus::simulator {
@@ -349,6 +350,42 @@ TEST_F(Claims, WaitingConsumersSurviveAPauseOfEachReplica) {
     EXPECT_EQ(counts_.items.size(), item_count);
     replica->resume();
   }
+}
+
+Task<> wait_for_item_after(Database& database, Bytes begin, size_t& item_count) {
+  Transaction transaction(database);
+  transaction.set_skip_claimed(true);
+  transaction.set_claim_wait(60s);
+  const Result<RangeResult> result =
+      co_await transaction.get_range({std::move(begin), "q0"}, {1, 0, false, Isolation::snapshot});
+  item_count += result.is_ok() ? result->rows.size() : 0;
+}
+
+TEST_F(Claims, TheScansOfWaitingConsumersCountAgainstTheReadQuota) {
+  const auto limit = [](TenantQuota& quota) { quota.reads_per_second = 100; };
+  ASSERT_EQ(run_to_outcome(database_.update_quota("default", limit)), "ok");
+  size_t item_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    cluster_.get_client().spawn(
+        wait_for_item_after(database_, fmt::format("q/{:03}", index), item_count));
+    world_.run_for(50ms);
+  }
+  BackupClient client(database_);
+  const TenantId tenant = *cluster_.run(database_.find_tenant_id("default"));
+  const Future<Result<TenantSample>> sample = start_task(client.sample_tenant({tenant, 3s}));
+  while (!sample.is_ready()) {
+    Transaction transaction(database_);
+    transaction.clear("q/z");
+    ASSERT_EQ(run_to_outcome(transaction.commit()), "ok");
+    world_.run_for(20ms);
+  }
+  const OperationSample& reads = sample.get_value()->reads;
+  EXPECT_GT(reads.throttled_count, 0);
+  EXPECT_GT(reads.served_count, 0);
+  EXPECT_LT(reads.served_count, 1000);
+  push_items("z");
+  world_.run_for(3s);
+  EXPECT_GE(item_count, 1);
 }
 
 TEST_F(Claims, TheRateGrowsWithTheConsumers) {

@@ -108,9 +108,11 @@ TEST_P(DamagedTeam, MembersRepairDisjointDamageFromEachOther) {
 
 // Node 1 has the only intact row 30, and no space for a second copy until node 0 is open.
 TEST_P(DamagedTeam, IncompleteCheckpointDoesNotReplaceTheLastCopyOfARow) {
-  damage_members({{{30}, {60}}});
   simulator::DiskDevice& device = nodes_[1].process->get_device();
-  device.capacity_bytes = device.image.get_used_bytes() + 100 * kKibibyte;
+  // Later the disk may briefly have a checkpoint, whose removal would free that space.
+  const uint64_t used_bytes = device.image.get_used_bytes();
+  damage_members({{{30}, {60}}});
+  device.capacity_bytes = used_bytes + 100 * kKibibyte;
   world_.run_for(70s);
   EXPECT_GT(count_intact_rows(0), kRowCount / 2);
   EXPECT_EQ(get(0, make_key(30)), "wrong_shard");

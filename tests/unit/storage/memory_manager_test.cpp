@@ -33,7 +33,8 @@ class PopularRows : public testing::Test {
   Scheduler scheduler_;
   Instant now_;
   RowTable rows_{kEngineVersion, 1};
-  MemoryManager memory_{rows_, {.memory_bytes = kMemoryBytes}};
+  DeadlineIndex deadlines_;
+  MemoryManager memory_{rows_, deadlines_, {.memory_bytes = kMemoryBytes}};
   TaskGroup tasks_{scheduler_};
 };
 
@@ -53,6 +54,23 @@ TEST_F(PopularRows, AreEvictedOnceInALastingExcess) {
   rows_.cache_value("popular", "stored", kEngineVersion);
   run_at_resident_size(kMemoryBytes, 20);
   EXPECT_TRUE(is_cached("popular"));
+}
+
+TEST(MemoryManager, TheValueCacheYieldsToALargeCommitBeforeTheNextSample) {
+  constexpr size_t kMemoryBytes = 16 * kMebibyte;
+  RowTable rows(1, 1, MemoryBudget(kMemoryBytes).get_max_value_cache_bytes());
+  const DeadlineIndex deadlines;
+  MemoryManager memory(rows, deadlines, {.memory_bytes = kMemoryBytes});
+  memory.adapt_to_resident_bytes(kMemoryBytes / 2);
+  const Bytes value(1000, 'v');
+  for (int index = 0; index < 10'000; ++index) rows.cache_value(std::to_string(index), value, 1);
+  const size_t cache_bytes = rows.get_value_cache().get_memory_bytes();
+  ASSERT_GT(cache_bytes, kMemoryBytes / 4);
+  for (int index = 0; rows.get_unpersisted_bytes() < cache_bytes / 2; ++index) {
+    rows.write(fmt::format("new/{}", index), value, 2);
+    memory.request_eviction();
+  }
+  EXPECT_LT(rows.get_value_cache().get_memory_bytes(), cache_bytes / 5 * 3);
 }
 
 }  // namespace

@@ -473,6 +473,7 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
                          committed_version, recovery_version);
   }
   report_progress(RecoveryPhase::publish, "a majority of the coordinators");
+  context_.store.apply_clock_setback(state);
   co_return co_await context_.store.write(std::move(state));
 }
 

@@ -17,8 +17,12 @@ constexpr Duration kRequestTimeout = 2s;
 constexpr size_t kMaxSweepCount = 64;
 constexpr size_t kMaxCommitKeyCount = 256;
 constexpr size_t kMaxCommitKeyBytes = 64 * kKibibyte;
-constexpr size_t kSliceRangeCount = 64;
-constexpr ScanLimits kScanLimits{2048, kMebibyte};
+// A sweep holds about eight copies of its keys. Each may take the first size from the engine and
+// from memory, and those with a backlog share the second.
+constexpr size_t kMinSweepKeyBytes = 16 * kKibibyte;
+constexpr size_t kSharedSweepKeyBytes = kMebibyte;
+constexpr size_t kSliceKeyCount = 256;
+constexpr size_t kMaxLoadCount = 64;
 // The pace also grows with the rate of sets, or a steady load could outrun the sweeps.
 constexpr double kMinClearsPerSecond = 20'000;
 constexpr double kClearsPerSet = 2;
@@ -37,40 +41,18 @@ constexpr uint32_t kMaxConflictCount = 2 * kMinReservingConflictCount;
 ExpirySweeper::ExpirySweeper(ReplicaState& state, RowReader& reader)
     : state_(state),
       reader_(reader),
+      load_permits_(kMaxLoadCount),
       sweeps_(state.get_runtime().get_scheduler()),
       tasks_(state.get_runtime().get_scheduler()) {
-  tasks_.spawn(track_tenants());
   tasks_.spawn(schedule_sweeps());
 }
 
-Task<> ExpirySweeper::track_tenants() {
-  DeadlineIndex& index = state_.deadlines;
-  while (true) {
-    const Metadata& metadata = state_.context.metadata.get_metadata();
-    for (const TenantId tenant : index.list_tracked_tenants()) {
-      const TenantInfo* info = metadata.find_tenant(tenant);
-      if (info == nullptr || info->expiry != ExpiryState::active) index.untrack_tenant(tenant);
-    }
-    for (const auto& [name, tenant] : metadata.get_expiring_tenants()) {
-      if (index.is_tracked(tenant)) continue;
-      index.track_tenant(tenant);
-      for (const ShardRecord& part :
-           state_.shards.get_latest().list_intersecting(get_tenant_range(tenant))) {
-        index.add_unscanned_range(part.range);
-      }
-      tenant_tracked_.notify_all();
-    }
-    co_await state_.context.metadata.wait_for_change();
-    if (index.has_tracked_tenants()) co_await sleep_for(kPollInterval);
-  }
-}
-
 void ExpirySweeper::measure_set_rate() {
-  const uint64_t set_count = state_.deadlines.get_set_count();
+  const uint64_t set_weight = state_.deadlines.get_set_weight();
   const Duration interval = get_time() - std::exchange(sample_time_, get_time());
   const double window_seconds = to_seconds(kSetRateWindow);
   const auto new_count =
-      static_cast<double>(set_count - std::exchange(sampled_set_count_, set_count));
+      static_cast<double>(set_weight - std::exchange(sampled_set_weight_, set_weight));
   sets_per_second_ =
       (sets_per_second_ * window_seconds + new_count) / (window_seconds + to_seconds(interval));
 }
@@ -85,25 +67,19 @@ Duration ExpirySweeper::get_sweep_delay(TenantId tenant) const {
 }
 
 Task<> ExpirySweeper::schedule_sweeps() {
-  const DeadlineIndex& index = state_.deadlines;
+  DeadlineIndex& index = state_.deadlines;
+  const Metadata& metadata = state_.context.metadata.get_metadata();
   while (true) {
-    while (!index.has_tracked_tenants()) co_await tenant_tracked_.wait();
+    while (metadata.get_expiring_tenants().empty()) {
+      co_await state_.context.metadata.wait_for_change();
+    }
     measure_set_rate();
-    const std::optional<TimeBounds> now =
-        index.get_pending_tenants().empty() ? std::nullopt : state_.clock.find_time();
-    std::vector<std::pair<TenantId, UnixTime>> due_tenants;
-    for (const TenantId tenant : index.get_pending_tenants()) {
-      if (!now.has_value() || state_.termination.is_stranded()) break;
-      const UnixTime latest_due_time = now->earliest - kGracePeriod;
-      if (sweeping_tenants_.contains(tenant) || !index.has_due_range(tenant, latest_due_time)) {
-        continue;
-      }
-      const UnixTime due_time = latest_due_time - get_sweep_delay(tenant);
-      const TenantInfo* info = state_.context.metadata.get_metadata().find_tenant(tenant);
-      const IncarnationId suspension_id = state_.context.views.get()->state.expiry_suspension_id;
-      if (info != nullptr && !info->is_read_only() && info->is_expiry_active(suspension_id) &&
-          index.has_due_range(tenant, due_time)) {
-        due_tenants.emplace_back(tenant, due_time);
+    index.follow_history(state_.context.views.get()->state.history, state_.team);
+    std::vector<DueTenant> due_tenants;
+    if (index.has_entries() && !state_.termination.is_stranded()) {
+      co_await refresh_time_if_due();
+      if (const std::optional<UnixTime> time = state_.clock.find_measured_time()) {
+        due_tenants = list_due_tenants(*time - kGracePeriod);
       }
     }
     // Each due tenant gets one sweep in each round, so a mass expiry delays no other tenant's.
@@ -117,38 +93,125 @@ Task<> ExpirySweeper::schedule_sweeps() {
   }
 }
 
+bool ExpirySweeper::can_sweep(TenantId tenant) const {
+  const TenantInfo* info = state_.context.metadata.get_metadata().find_tenant(tenant);
+  return info != nullptr && !info->is_read_only() &&
+         info->is_expiry_active(state_.context.views.get()->state.expiry_suspension_id);
+}
+
+// Sweeps use only measured times. The node's own clocks tell when another one is needed.
+Task<> ExpirySweeper::refresh_time_if_due() {
+  const std::optional<TimeBounds> now = state_.clock.find_time();
+  if (!now.has_value() || now->earliest - *state_.clock.find_measured_time() < kPollInterval) {
+    co_return;
+  }
+  if (list_due_tenants(now->earliest - kGracePeriod).empty()) co_return;
+  co_await state_.clock.compare_clocks(kPollInterval);
+}
+
+std::vector<ExpirySweeper::DueTenant> ExpirySweeper::list_due_tenants(UnixTime latest_due_time) {
+  std::vector<DueTenant> due_tenants;
+  std::set<TenantId> backlogged_tenants;
+  for (const TenantId tenant : state_.deadlines.list_due_tenants(latest_due_time)) {
+    if (!can_sweep(tenant)) continue;
+    if (backlogged_tenants_.contains(tenant)) backlogged_tenants.insert(tenant);
+    const UnixTime due_time = latest_due_time - get_sweep_delay(tenant);
+    if (!sweeping_tenants_.contains(tenant) && state_.deadlines.has_due_entry(tenant, due_time)) {
+      due_tenants.push_back({tenant, due_time});
+    }
+  }
+  backlogged_tenants_ = std::move(backlogged_tenants);
+  return due_tenants;
+}
+
+// The tenants with a backlog share the clears of one poll interval.
+DeadlineLimits ExpirySweeper::choose_limits(TenantId tenant, UnixTime due_time) const {
+  DeadlineLimits limits{due_time, kMaxCommitKeyCount, kMinSweepKeyBytes};
+  if (!backlogged_tenants_.contains(tenant)) return limits;
+  const double key_count =
+      std::min(get_clears_per_second() * to_seconds(kPollInterval), kMaxSweepKeyCount);
+  limits.entry_count += static_cast<size_t>(key_count) / backlogged_tenants_.size();
+  // The pace counts each KiB of a key as one more clear.
+  limits.key_bytes += std::min(kSharedSweepKeyBytes, static_cast<size_t>(key_count) * kKibibyte) /
+                      backlogged_tenants_.size();
+  return limits;
+}
+
 Task<> ExpirySweeper::sweep_tenant(TenantId tenant, UnixTime due_time) {
-  const double extra_key_count = kClearsPerSet * sets_per_second_ * to_seconds(kPollInterval);
-  Sweep sweep{
-      tenant, due_time,
-      static_cast<size_t>(std::min(kMaxCommitKeyCount + extra_key_count, kMaxSweepKeyCount))};
-  co_await sweep_ranges(sweep,
-                        state_.deadlines.take_due_ranges(tenant, due_time, sweep.max_key_count), 0);
+  Sweep sweep{tenant, due_time};
+  std::vector<Bytes> keys = co_await take_due_keys(tenant, choose_limits(tenant, due_time));
+  if (!keys.empty()) co_await sweep_keys(sweep, std::move(keys), 0);
+  state_.deadlines.end_sweep(tenant);
   if (sweep.has_failed) co_await sleep_for(kFailureDelay);
   // The conflict may be with another member's sweep, to which this one then yields.
   if (sweep.has_conflicted) co_await sleep_for(get_sweep_delay(tenant));
   sweeping_tenants_.erase(tenant);
-  if (state_.deadlines.has_due_range(tenant, due_time)) backlog_found_.notify_all();
+  if (!state_.deadlines.has_due_entry(tenant, due_time)) {
+    backlogged_tenants_.erase(tenant);
+    co_return;
+  }
+  backlogged_tenants_.insert(tenant);
+  backlog_found_.notify_all();
+}
+
+// Returns distinct absolute keys, in order.
+Task<std::vector<Bytes>> ExpirySweeper::take_due_keys(TenantId tenant, DeadlineLimits limits) {
+  DeadlineIndex& index = state_.deadlines;
+  std::vector<Bytes> keys;
+  if (const std::optional<DeadlineIndex::Cursor> cursor =
+          index.begin_sweep(tenant, limits.due_time)) {
+    CIRRUS_PROBE("a sweep reads stored deadlines");
+    auto job =
+        reader_.run_engine_job(kExpiryTenant, [engine = state_.engine, cursor = *cursor, limits] {
+          return read_deadline_page(*engine, cursor.queue, cursor.first, limits);
+        });
+    Result<DeadlinePage> page = co_await std::move(job);
+    if (!page.is_ok()) {
+      state_.termination.fail(page.get_error());
+      co_await sleep_forever();
+    }
+    index.consume_page(*cursor, *std::move(page));
+  }
+  for (const DeadlineEntry& entry : index.take_entries(tenant, limits)) {
+    keys.push_back(make_absolute_key(tenant, entry.key));
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  co_return keys;
+}
+
+double ExpirySweeper::get_clears_per_second() const {
+  return kMinClearsPerSecond + kClearsPerSet * sets_per_second_;
 }
 
 void ExpirySweeper::charge_rows(double row_count) {
   next_sweep_time_ =
-      std::max(next_sweep_time_, get_time()) +
-      from_seconds(row_count / (kMinClearsPerSecond + kClearsPerSet * sets_per_second_));
+      std::max(next_sweep_time_, get_time()) + from_seconds(row_count / get_clears_per_second());
 }
 
-Task<> ExpirySweeper::sweep_ranges(Sweep& sweep, std::vector<KeyRange> ranges,
-                                   uint32_t conflict_count) {
+Task<> ExpirySweeper::sweep_keys(Sweep& sweep, std::vector<Bytes> keys, uint32_t conflict_count) {
   const Result<Version> version = co_await obtain_read_version();
-  Status status = version.to_status();
-  DueKeys due{version.is_ok() ? *version : 0};
-  for (size_t range_count = 0; const KeyRange& range : ranges) {
-    if (++range_count % kSliceRangeCount == 0) co_await wait_for_phase(TurnPhase::next_turn);
-    if (status.is_ok()) status = co_await find_due_keys(sweep, range, due);
-    if (status.is_ok()) continue;
-    sweep.has_failed = true;
-    return_range(range);
+  // The rows of that version may have deadlines in a time that has been set back.
+  const std::optional<UnixTime> time = state_.clock.find_measured_time();
+  if (!version.is_ok() || !time.has_value()) {
+    for (const Bytes& key : keys) return_failed_key(sweep, key);
+    co_return;
   }
+  sweep.due_time = std::min(sweep.due_time, *time - kGracePeriod);
+  state_.record_deadline_read(*version);
+  KeyReads reads{.due = {*version}};
+  DueKeys& due = reads.due;
+  for (size_t key_count = 0; Bytes & key : keys) {
+    if (++key_count % kSliceKeyCount == 0) co_await wait_for_phase(TurnPhase::next_turn);
+    if (!try_examine_key(sweep, key, due)) reads.unread_keys.push_back(std::move(key));
+  }
+  keys = {};
+  TaskGroup loads(state_.get_runtime().get_scheduler());
+  for (size_t count = std::min(reads.unread_keys.size(), kMaxLoadCount); count > 0; --count) {
+    loads.spawn(load_keys(sweep, reads));
+  }
+  co_await loads.join();
+
   const size_t max_key_count =
       conflict_count == 0 ? kMaxCommitKeyCount : 1 + due.keys.size() / (kConflictSplitCount + 1);
   TaskGroup commits(state_.get_runtime().get_scheduler());
@@ -164,12 +227,20 @@ Task<> ExpirySweeper::sweep_ranges(Sweep& sweep, std::vector<KeyRange> ranges,
   co_await commits.join();
 }
 
-void ExpirySweeper::return_range(const KeyRange& range) {
-  if (KeyRangeView{range.begin, range.end}.is_single_key()) {
-    state_.deadlines.add_key(range.begin, UnixTime());
-  } else {
-    state_.deadlines.add_unscanned_range(range);
+// Entries that a full disk cannot take would fill the memory, and stop the stream.
+void ExpirySweeper::return_key(const Sweep& sweep, BytesView key, UnixTime time) {
+  if (!state_.deadlines.is_tracked(sweep.tenant)) return;
+  if (time > sweep.due_time + kFailureDelay && state_.memory.is_batch_awaiting_space() &&
+      state_.memory.has_deadline_backlog()) {
+    CIRRUS_PROBE("a scan replaces a deadline entry that the disk has no space for");
+    return state_.deadlines.restart_scans(get_tenant_range(sweep.tenant));
   }
+  state_.deadlines.add_key(key, time);
+}
+
+void ExpirySweeper::return_failed_key(Sweep& sweep, BytesView key) {
+  sweep.has_failed = true;
+  return_key(sweep, key, sweep.due_time);
 }
 
 // The version includes every write that the index had recorded, or ignored, before the call.
@@ -184,43 +255,44 @@ Task<Result<Version>> ExpirySweeper::obtain_read_version() {
   co_return point.version;
 }
 
-Task<Status> ExpirySweeper::find_due_keys(const Sweep& sweep, KeyRange range, DueKeys& due) {
-  const auto visit_row = [&](BytesView key, BytesView stored_value) {
-    charge_rows(kReadCost * (1 + static_cast<double>(stored_value.size()) / kKibibyte));
-    const UnixTime deadline = StoredValue::decode(stored_value).deadline;
-    if (deadline == kNoDeadline) return true;
-    if (deadline <= sweep.due_time && due.keys.size() < sweep.max_key_count) {
-      due.keys.emplace(key);
-    } else {
-      state_.deadlines.add_key(key, deadline);
+Task<> ExpirySweeper::load_keys(Sweep& sweep, KeyReads& reads) {
+  while (!reads.unread_keys.empty()) {
+    const Bytes key = std::move(reads.unread_keys.back());
+    reads.unread_keys.pop_back();
+    FairSemaphore::Permit permit(load_permits_, sweep.tenant);
+    co_await permit.wait_until_granted();
+    while (!try_examine_key(sweep, key, reads.due)) {
+      const Status status = co_await reader_.load_key(kExpiryTenant, key);
+      if (status.is_ok()) continue;
+      return_failed_key(sweep, key);
+      break;
     }
-    return true;
-  };
-  // Fails if the shards of the version are no longer known.
-  CIRRUS_CO_RETURN_IF_ERROR(state_.check_readable({}, {}, due.version));
-  // A part that is completed later becomes an unscanned range then.
-  for (const auto& [part, shard] : state_.shards.get_at(due.version).list_intersecting(range)) {
-    if (shard.copy != CopyState::complete) continue;
-    if (KeyRangeView{part.begin, part.end}.is_single_key()) {
-      const Result<std::optional<Bytes>> value =
-          co_await reader_.get(part.begin, {due.version, true});
-      CIRRUS_CO_RETURN_IF_ERROR(value);
-      visit_row(part.begin, value->has_value() ? BytesView(**value) : BytesView());
-      continue;
-    }
-    RangeScan scan{part, {due.version, true}, kScanLimits, false, /*bypasses_cache=*/true};
-    Bytes last_key;
-    const auto visit_scanned_row = [&](BytesView key, BytesView stored_value) {
-      last_key = key;
-      return visit_row(key, stored_value);
-    };
-    const Status status = co_await reader_.scan(scan, visit_scanned_row);
-    CIRRUS_CO_RETURN_IF_ERROR(status);
-    if (!scan.is_stopped) continue;
-    state_.deadlines.add_unscanned_range({get_key_after(last_key), range.end});
-    break;
   }
-  co_return Status();
+}
+
+// Returns false, and does nothing, if the row must be loaded first.
+bool ExpirySweeper::try_examine_key(Sweep& sweep, const Bytes& key, DueKeys& due) {
+  if (!reader_.has_version({due.version, true}) ||
+      !state_.check_readable({}, {}, due.version).is_ok()) {
+    return_failed_key(sweep, key);
+    return true;
+  }
+  const CopyState copy = state_.shards.get_at(due.version).get_copy_state(key);
+  const KnownValue value =
+      copy == CopyState::complete ? state_.rows.find(key, due.version) : KnownValue(std::in_place);
+  if (!value.has_value()) return false;
+  const BytesView stored_value = value->value_or(BytesView());
+  charge_rows(kReadCost * (1 + static_cast<double>(key.size() + stored_value.size()) / kKibibyte));
+  const UnixTime deadline = StoredValue::decode(stored_value).deadline;
+  if (copy == CopyState::incomplete) {
+    CIRRUS_PROBE("a sweep postpones a key that is being fetched");
+    return_key(sweep, key, sweep.due_time + kFailureDelay);
+  } else if (deadline > sweep.due_time) {
+    return_key(sweep, key, deadline);
+  } else if (deadline != kNoDeadline) {
+    due.keys.insert(key);
+  }
+  return true;
 }
 
 CommitRequest ExpirySweeper::make_commit(TenantId tenant, const DueKeys& due,
@@ -249,7 +321,8 @@ CommitRequest ExpirySweeper::make_commit(TenantId tenant, const DueKeys& due,
 }
 
 Task<> ExpirySweeper::clear_keys(Sweep& sweep, DueKeys due, uint32_t conflict_count) {
-  charge_rows(static_cast<double>(due.keys.size()));
+  for (const Bytes& key : due.keys)
+    charge_rows(static_cast<double>(DeadlineIndex::get_key_weight(key)));
   const std::shared_ptr<const ClusterView> view = state_.context.views.get();
   const std::vector<RoleInstance>& proxies = view->transaction_roles.commit_proxies;
   Result<CommitReply> reply = Error{ErrorCode::unavailable, {}};
@@ -262,19 +335,16 @@ Task<> ExpirySweeper::clear_keys(Sweep& sweep, DueKeys due, uint32_t conflict_co
   if (reply.is_ok()) {
     CIRRUS_PROBE("a sweep clears due keys");
     expired_key_count_ += due.keys.size();
+    state_.record_deadline_read(reply->version);
     co_return;
   }
-  std::vector<KeyRange> ranges;
-  ranges.reserve(due.keys.size());
-  for (const Bytes& key : due.keys) ranges.push_back(make_single_key_range(key));
   if (reply.has_error(ErrorCode::not_committed) && conflict_count < kMaxConflictCount) {
     CIRRUS_PROBE("a sweep conflicts");
     sweep.has_conflicted = true;
-    co_return co_await sweep_ranges(sweep, std::move(ranges), conflict_count + 1);
+    co_return co_await sweep_keys(sweep, {due.keys.begin(), due.keys.end()}, conflict_count + 1);
   }
   // After an unknown outcome, the next sweep finds the rows either cleared or still due.
-  sweep.has_failed = true;
-  for (const KeyRange& range : ranges) return_range(range);
+  for (const Bytes& key : due.keys) return_failed_key(sweep, key);
 }
 
 }  // namespace cirrus::storage

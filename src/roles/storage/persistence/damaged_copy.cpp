@@ -57,9 +57,15 @@ StoredReplica restore_described_state(std::shared_ptr<Engine> engine, const Copy
           copy.tenants};
 }
 
+// A scan can replace the deadline index, which follows these.
+KeyRange get_description_keys() {
+  return {Bytes(kAbsoluteKeyEnd), get_deadline_index_range().begin};
+}
+
 bool are_private_keys_damaged(Engine& engine) {
   const auto skip_row = [](BytesView /*key*/, BytesView /*value*/) { return true; };
-  return engine.scan(kAbsoluteKeyEnd, kEngineKeyEnd, false, ReadMode::blocking, skip_row)
+  const KeyRange keys = get_description_keys();
+  return engine.scan(keys.begin, keys.end, false, ReadMode::blocking, skip_row)
       .has_error(ErrorCode::data_corrupt);
 }
 
@@ -71,8 +77,9 @@ Result<StoredReplica> open_with_fallback(FileSystem& file_system, const EngineOp
   const Result<std::shared_ptr<Engine>> engine = open_engine(file_system, options);
   CIRRUS_RETURN_IF_ERROR(engine);
   // An older run may have an outdated marker, which would cause a second replay of some commits.
-  const bool may_be_outdated = std::ranges::any_of(
-      omitted_ranges, [](const KeyRange& range) { return range.end > kAbsoluteKeyEnd; });
+  const bool may_be_outdated = std::ranges::any_of(omitted_ranges, [](const KeyRange& range) {
+    return !range.intersect(get_description_keys()).is_empty();
+  });
   Result<StoredReplica> copy = load_replica(*engine, team);
   if (may_be_outdated || (!copy.is_ok() && are_private_keys_damaged(**engine)))
     copy = fallback(*engine);

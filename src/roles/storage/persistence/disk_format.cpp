@@ -253,6 +253,9 @@ Result<StoredReplica> load_replica(std::shared_ptr<Engine> engine, TeamId team) 
         replica.tenants.push_back(decode_big_endian(key.substr(keys.begin.size())));
         return true;
       }));
+  Result<StoredDeadlines> deadlines = load_deadlines(*engine, marker->version);
+  CIRRUS_RETURN_IF_ERROR(deadlines);
+  replica.deadlines = *std::move(deadlines);
   return replica;
 }
 

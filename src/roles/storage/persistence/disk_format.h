@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/history.h"
+#include "roles/storage/expiry/deadline_format.h"
 #include "roles/storage/persistence/engine.h"
 #include "roles/storage/persistence/engine_batch.h"
 #include "roles/storage/storage_options.h"
@@ -65,6 +66,7 @@ struct StoredReplica {
   uint64_t stored_bytes = 0;
   uint64_t file_bytes = 0;
   std::shared_ptr<StreamSpool> spool;  // Set for a checkpoint that the node has just copied.
+  StoredDeadlines deadlines;
 };
 
 std::string get_engine_directory(uint64_t engine_id);

@@ -78,7 +78,10 @@ Task<> Persister::persist_batches() {
 Version Persister::choose_expiry_version() {
   const RowTable& rows = state_.rows;
   const Instant now = state_.get_runtime().get_time();
-  const bool is_window_full = state_.memory.is_window_full();
+  // Entries of the deadline index can fill the memory while no expired version awaits a batch.
+  const bool is_window_full = state_.memory.is_window_full() ||
+                              (state_.memory.needs_persistence() &&
+                               rows.get_oldest_version() == state_.versions.get_durable());
   if (!is_window_full && now < next_expiry_time_) return rows.get_oldest_version();
   const Version step_version =
       rows.find_version_at_bytes(state_.memory.get_budget().get_batch_bytes() / 8);
@@ -112,8 +115,9 @@ bool Persister::is_batch_due(bool is_expiring) const {
   const uint64_t max_replay_bytes = state_.options.max_replay_bytes;
   const uint64_t replay_limit_bytes =
       std::clamp<uint64_t>(4 * rows.get_dirty_bytes(), max_replay_bytes / 32, max_replay_bytes);
+  const uint64_t deadline_bytes = state_.deadlines.get_pending_bytes();
   return have_writes_paused || state_.get_runtime().get_time() >= next_batch_time_ ||
-         rows.get_dirty_bytes() >= batch_bytes || is_out_of_memory ||
+         rows.get_dirty_bytes() + deadline_bytes >= batch_bytes || is_out_of_memory ||
          rows.get_replay_bytes() >= replay_limit_bytes || is_durability_awaited();
 }
 
@@ -129,7 +133,7 @@ bool Persister::is_durability_awaited() const {
 }
 
 Task<Status> Persister::persist_batch() {
-  EngineBatch batch = co_await collect_batch(state_.rows.get_oldest_version());
+  Batch batch = co_await collect_batch(state_.rows.get_oldest_version());
   const Result<WrittenBatch> written = co_await write_to_engine(std::move(batch));
   CIRRUS_CO_RETURN_IF_ERROR(written);
   const Version version = state_.rows.get_oldest_version();
@@ -149,20 +153,21 @@ Task<Status> Persister::persist_batch() {
 
 // The node keeps serving reads while it waits for space. The clear that would free that space
 // follows the batch, so a batch whose rows have been cleared is extended to include the clear.
-Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(EngineBatch first_batch) {
+Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(Batch first_batch) {
   Runtime& runtime = state_.get_runtime();
-  const auto batch = std::make_shared<EngineBatch>(std::move(first_batch));
+  const auto batch = std::make_shared<Batch>(std::move(first_batch));
   for (SpaceWaiter waiter(runtime);;) {
     const Future<Result<WrittenBatch>> attempt = runtime.get_disk().run(
         DiskLane::storage_write, [engine = state_.engine, batch]() -> Result<WrittenBatch> {
-          CIRRUS_RETURN_IF_ERROR(write_batch(*engine, *batch));
+          CIRRUS_RETURN_IF_ERROR(write_batch_with_entries(*engine, batch->rows, *batch->deadlines));
           // This frees the batch outside the event loop.
-          const size_t row_count = std::exchange(*batch, {}).rows.size();
+          const size_t row_count = std::exchange(batch->rows, {}).rows.size();
           return WrittenBatch{row_count, estimate_stored_bytes(*engine),
                               engine->count_file_bytes()};
         });
     const Result<WrittenBatch>& written = co_await attempt;
     state_.memory.set_batch_awaiting_space(written.has_error(ErrorCode::disk_full));
+    if (written.is_ok()) finish_deadline_batch(std::move(batch->deadlines));
     if (!is_awaiting_space()) co_return written;
     co_await waiter.wait_for_space(written.get_error());
 
@@ -171,12 +176,24 @@ Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(EngineBatch fir
                                     ? state_.versions.get_committed()
                                     : state_.versions.get_window_start();
     const Version version = std::min(max_version, state_.versions.get_oldest_held());
-    if (version <= state_.rows.get_oldest_version() || !is_mostly_cleared(*batch, version))
+    if (version <= state_.rows.get_oldest_version() || !is_mostly_cleared(batch->rows, version))
       continue;
-    state_.rows.cancel_batch(std::exchange(*batch, {}));
+    state_.rows.cancel_batch(std::exchange(*batch, {}).rows);
+    state_.deadlines.cancel_batch();
     co_await expire_through(version);
     *batch = co_await collect_batch(version);
   }
+}
+
+void Persister::finish_deadline_batch(std::shared_ptr<const DeadlineBatch> deadlines) {
+  state_.deadlines.finish_batch();
+  if (deadlines->changes.empty()) return;
+  // This frees the entries outside the event loop.
+  static_cast<void>(state_.get_runtime().get_disk().run(
+      DiskLane::storage_write, [deadlines = std::move(deadlines)]() mutable {
+        deadlines.reset();
+        return Status();
+      }));
 }
 
 // Whether most bytes in a sample of `batch` belong to keys that are absent at `version`.
@@ -201,7 +218,7 @@ Task<> Persister::remove_deleted_rows() {
   }
 }
 
-Task<EngineBatch> Persister::collect_batch(Version version) {
+Task<Persister::Batch> Persister::collect_batch(Version version) {
   EngineBatch batch;
   add_version_marker(batch, {state_.team, version, state_.versions.locate_version(version).timeline,
                              state_.versions.get_uncorrected_seed(version),
@@ -212,6 +229,7 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
   }
   for (const auto& [tenant, change] : state_.tenants.take_changes_through(version)) {
     tenant_changes_[tenant] = change.is_removal;
+    if (change.is_removal) state_.deadlines.remove_tenant(tenant);
   }
   for (const auto& [tenant, is_removal] : tenant_changes_) {
     add_tenant_change(batch, tenant, is_removal);
@@ -220,13 +238,15 @@ Task<EngineBatch> Persister::collect_batch(Version version) {
   while (!state_.rows.collect_batch(batch, 4 * state_.options.slice_row_count)) {
     co_await wait_for_phase(TurnPhase::next_turn);
   }
-  co_return batch;
+  std::shared_ptr<const DeadlineBatch> deadlines = state_.deadlines.begin_batch(version);
+  add_deadline_records(batch, *deadlines);
+  co_return Batch{std::move(batch), std::move(deadlines)};
 }
 
 // Writes are slow while memory has room, and ever faster as unpersisted changes fill it.
 uint64_t Persister::choose_write_rate() const {
   if (!is_paced_) return kUnpacedBytesPerSecond;
-  const double load = static_cast<double>(state_.rows.get_unpersisted_bytes()) /
+  const double load = static_cast<double>(state_.memory.get_unpersisted_bytes()) /
                       static_cast<double>(state_.memory.get_budget().get_max_unpersisted_bytes());
   const double headroom = std::clamp(2 * (1 - load), 0.1, 1.0);
   const auto rate = static_cast<double>(state_.options.min_write_bytes_per_second);

@@ -28,6 +28,11 @@ class Persister {
   uint64_t get_persisted_row_count() const { return persisted_row_count_; }
 
  private:
+  struct Batch {
+    EngineBatch rows;
+    std::shared_ptr<const DeadlineBatch> deadlines;
+  };
+
   struct WrittenBatch {
     size_t row_count = 0;
     // Of the whole engine.
@@ -40,8 +45,9 @@ class Persister {
   bool is_batch_due(bool is_expiring) const;
   bool is_durability_awaited() const;
   Task<Status> persist_batch();
-  Task<EngineBatch> collect_batch(Version version);
-  Task<Result<WrittenBatch>> write_to_engine(EngineBatch first_batch);
+  Task<Batch> collect_batch(Version version);
+  Task<Result<WrittenBatch>> write_to_engine(Batch first_batch);
+  void finish_deadline_batch(std::shared_ptr<const DeadlineBatch> deadlines);
   bool is_mostly_cleared(const EngineBatch& batch, Version version);
   Task<> remove_deleted_rows();
   void schedule_batch();

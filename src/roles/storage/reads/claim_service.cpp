@@ -12,11 +12,14 @@ namespace {
 constexpr Duration kLingerDuration = 100ms;
 // Bounds the wait beyond the requested one.
 constexpr Duration kMaxContendedWait = 5s;
-// A waiting request fails once the node's versions trail its clock by this much more than at any
-// earlier scan, so that the client asks a replica that receives the pushes.
+// A waiting request fails once the node's versions trail its clock by this much more than earlier,
+// or once the node has lagged behind the logs for as long, so that the client asks a replica that
+// receives the pushes.
 constexpr Duration kMaxAddedLag = 1s;
 constexpr Duration kVersionDuration = Duration(1s) / kVersionsPerSecond;
 constexpr size_t kRowsPerSlot = 32;
+// A consumer that waits for one item needs about this many scans.
+constexpr size_t kIncludedScanCount = 5;
 
 Status check_request(const ClaimRowsRequest& request, const rpc::Principal& caller) {
   // A claim changes what the reads of others return.
@@ -27,6 +30,24 @@ Status check_request(const ClaimRowsRequest& request, const rpc::Principal& call
   }
   return check_range(request.range.begin, request.range.end);
 }
+
+// Applies kMaxAddedLag to one request.
+class LagDetector {
+ public:
+  explicit LagDetector(Instant start_time) : start_time_(start_time), current_time_(start_time) {}
+
+  bool is_node_behind(const VersionTracker& versions, Instant now) {
+    const Version lag = (now - start_time_) / kVersionDuration - versions.get_committed();
+    min_lag_ = std::min(min_lag_, lag);
+    if (!versions.is_lagging()) current_time_ = now;
+    return lag - min_lag_ > kMaxAddedLag / kVersionDuration || now - current_time_ >= kMaxAddedLag;
+  }
+
+ private:
+  Instant start_time_;
+  Instant current_time_;  // When the node last kept up with the logs.
+  Version min_lag_ = kNever;
+};
 
 }  // namespace
 
@@ -63,6 +84,7 @@ class ClaimService::Claim {
   const ClaimRowsRequest& request;
   const KeyRange range;  // Absolute.
   Version commit_version = 0;
+  size_t scan_count = 0;
 
  private:
   ClaimService& service_;
@@ -75,16 +97,17 @@ class ClaimService::QueueEntry {
  public:
   QueueEntry(ClaimService& service, const Claim& claim)
       : service_(service),
+        range_(claim.range),
         watch_(service.state_.watches, claim.range.begin, claim.range.end),
         queue_(service.queues_.try_emplace(claim.get_first_bound()).first),
-        position_(get_queue().watches.insert(get_queue().watches.end(), &watch_)),
+        position_(get_queue().entries.insert(get_queue().entries.end(), this)),
         initial_lapse_count_(get_queue().lapse_count) {}
   QueueEntry(const QueueEntry&) = delete;
   QueueEntry& operator=(const QueueEntry&) = delete;
   ~QueueEntry() {
     const bool was_first = is_first();
-    get_queue().watches.erase(position_);
-    if (get_queue().watches.empty()) {
+    get_queue().entries.erase(position_);
+    if (get_queue().entries.empty()) {
       service_.queues_.erase(queue_);
     } else if (was_first) {
       service_.wake_queue(queue_->first);
@@ -94,13 +117,21 @@ class ClaimService::QueueEntry {
   WaitQueue& get_queue() const { return queue_->second; }
   WatchIndex::Watch& get_watch() { return watch_; }
   bool has_claim_lapsed() const { return get_queue().lapse_count != initial_lapse_count_; }
-  bool is_first() const { return position_ == get_queue().watches.begin(); }
+  bool is_first() const { return position_ == get_queue().entries.begin(); }
+
+  // Whether a new row wakes this request, or an earlier one of its queue.
+  bool is_range_watched() const {
+    if (is_first()) return !watch_.may_miss_changes();
+    const KeyRange& watched = get_queue().entries.front()->range_;
+    return watched.begin <= range_.begin && range_.end <= watched.end;
+  }
 
  private:
   ClaimService& service_;
+  const KeyRange& range_;
   WatchIndex::Watch watch_;
   std::map<Bytes, WaitQueue>::iterator queue_;
-  std::list<WatchIndex::Watch*>::iterator position_;
+  std::list<QueueEntry*>::iterator position_;
   uint64_t initial_lapse_count_;
 };
 
@@ -133,6 +164,7 @@ Task<> ClaimService::handle_claim_rows(ClaimRowsRequest request, Writer writer) 
   std::optional<Result<ClaimResult>> result;
   co_await race(store_result(acquire_rows(claim, writer), result), writer.wait_until_closed());
   if (!result.has_value()) co_return;
+  if (result->has_error(ErrorCode::server_overloaded)) meter_.count_shed_operation(tenant);
   if (!result->is_ok()) co_return writer.fail(result->get_error());
   writer.write(**result);
   result.reset();
@@ -157,33 +189,27 @@ void ClaimService::handle_claim_committed(const ClaimCommittedMessage& message,
 
 Task<Result<ClaimResult>> ClaimService::acquire_rows(Claim& claim, Writer& writer) {
   const ClaimRowsRequest& request = claim.request;
-  const Duration empty_wait =
-      std::min<Duration>(request.wait_milliseconds.value_or(0) * 1ms, kMaxClaimWait);
-  const Instant start_time = get_time();
-  const Instant deadline = start_time + empty_wait;
+  const Instant deadline =
+      get_time() + std::min<Duration>(request.wait_milliseconds.value_or(0) * 1ms, kMaxClaimWait);
   std::optional<QueueEntry> entry;
-  Version min_lag = kNever;
+  LagDetector lag(get_time());
+  Result<ClaimResult> result = ClaimResult{};
+  bool needs_scan = true;
   for (Instant heartbeat_time = get_time();;) {
     if (request.can_repeat && entry.has_value() && entry->has_claim_lapsed()) {
       co_return ClaimResult{.should_repeat = true};
     }
-    Result<ClaimResult> result = co_await scan_rows(claim, writer);
+    if (needs_scan && admit_rescan(claim)) {
+      needs_scan = false;
+      result = co_await scan_rows(claim, writer);
+    }
     if (!result.is_ok() || claim.has_rows() || !request.wait_milliseconds.has_value()) {
       co_return result;
     }
     const Instant now = get_time();
-    Instant end_time = deadline;
-    if (result->has_skipped_rows) {
-      end_time += kMaxContendedWait;
-    } else if (entry.has_value() && empty_wait == 0s &&
-               claim.range.contains(entry->get_queue().last_row_key)) {
-      end_time = std::min(entry->get_queue().last_row_time + kLingerDuration,
-                          deadline + kMaxContendedWait);
-    }
+    const Instant end_time = find_wait_end(claim, *result, entry ? &*entry : nullptr, deadline);
     if (now >= end_time) co_return result;
-    const Version lag = (now - start_time) / kVersionDuration - state_.versions.get_committed();
-    min_lag = std::min(min_lag, lag);
-    if (lag - min_lag > kMaxAddedLag / kVersionDuration) {
+    if (lag.is_node_behind(state_.versions, now)) {
       CIRRUS_PROBE("a waiting claim leaves a lagging node");
       co_return make_error(ErrorCode::process_behind, "the node has stayed at version {}",
                            state_.versions.get_committed());
@@ -199,16 +225,42 @@ Task<Result<ClaimResult>> ClaimService::acquire_rows(Claim& claim, Writer& write
       if (writer.is_writable()) writer.write({.is_waiting = true});
       heartbeat_time = now + kClaimHeartbeatInterval;
     }
+    const Duration timeout = std::min(end_time, heartbeat_time) - now;
+    if (needs_scan) {
+      CIRRUS_PROBE("a waiting claim exceeds the read quota");
+      co_await sleep_for(timeout);
+      continue;
+    }
     if (entry->is_first()) entry->get_watch().subscribe(state_.versions.get_last_started());
-    co_await wait_for_change(entry->get_watch(), std::min(end_time, heartbeat_time) - now);
+    const bool has_changed = co_await wait_for_change(entry->get_watch(), timeout);
+    // No watch notices the release of a claim from another bound.
+    needs_scan = has_changed || result->has_skipped_rows || !entry->is_range_watched();
   }
 }
 
-Task<> ClaimService::wait_for_change(WatchIndex::Watch& watch, Duration timeout) {
+Instant ClaimService::find_wait_end(const Claim& claim, const ClaimResult& result,
+                                    const QueueEntry* entry, Instant deadline) {
+  if (result.has_skipped_rows) return deadline + kMaxContendedWait;
+  if (entry == nullptr || claim.request.wait_milliseconds != 0U ||
+      !claim.range.contains(entry->get_queue().last_row_key)) {
+    return deadline;
+  }
+  return std::min(entry->get_queue().last_row_time + kLingerDuration, deadline + kMaxContendedWait);
+}
+
+bool ClaimService::admit_rescan(const Claim& claim) {
+  return claim.scan_count < kIncludedScanCount ||
+         meter_.admit_operation(claim.request.context.tenant).is_ok();
+}
+
+Task<bool> ClaimService::wait_for_change(WatchIndex::Watch& watch, Duration timeout) {
   if (!watch.has_version()) co_await watch.wait_for_version(timeout);
-  if (!watch.has_version()) co_return;
-  static_cast<void>(
-      co_await state_.versions.wait_until_committed(watch.take_version(), kClaimHeartbeatInterval));
+  if (!watch.has_version()) co_return false;
+  const Version version = watch.take_version();
+  const bool is_committed =
+      co_await state_.versions.wait_until_committed(version, kClaimHeartbeatInterval);
+  if (!is_committed) watch.add_version(version);
+  co_return true;
 }
 
 Task<Result<ClaimResult>> ClaimService::scan_rows(Claim& claim, const Writer& writer) {
@@ -217,6 +269,12 @@ Task<Result<ClaimResult>> ClaimService::scan_rows(Claim& claim, const Writer& wr
   Status status = co_await reader_.wait_for_version({request.context.version, true});
   CIRRUS_CO_RETURN_IF_ERROR(status);
   TurnScheduler& turns = reader_.get_turns();
+  const Duration max_queue_delay = state_.options.max_read_queue_delay;
+  if (turns.is_congested(tenant, max_queue_delay)) {
+    co_return make_error(ErrorCode::server_overloaded,
+                         "the tenant's reads wait for their turn for over {} ms",
+                         max_queue_delay / 1ms);
+  }
   if (!turns.can_run(tenant, writer)) status = co_await turns.wait_for_turn(tenant, writer);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const Version version = std::max(request.context.version, state_.versions.get_committed());
@@ -237,7 +295,10 @@ Task<Result<ClaimResult>> ClaimService::scan_rows(Claim& claim, const Writer& wr
     result.keys.emplace_back(get_relative_key(key));
     return limits.deduct_row(key, value);
   };
-  RangeScan scan{.range = claim.range, .point = {version, true}, .is_reverse = request.is_reverse};
+  RangeScan scan{.range = claim.range,
+                 .point = {version, true},
+                 .is_reverse = request.is_reverse,
+                 .max_queue_delay = max_queue_delay};
   status = co_await reader_.scan(scan, claim_row);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   result.is_limited = scan.is_stopped;
@@ -250,7 +311,7 @@ Task<Result<ClaimResult>> ClaimService::scan_rows(Claim& claim, const Writer& wr
   size_t key_bytes = 0;
   for (const Bytes& key : result.keys) key_bytes += key.size();
   turns.charge_read(tenant, key_bytes);
-  if (claim.has_rows()) {
+  if (++claim.scan_count > kIncludedScanCount || claim.has_rows()) {
     meter_.count_served_operation(
         tenant, kReadRequestWork + compute_read_work(result.keys.size(), key_bytes), key_bytes);
   }
@@ -259,7 +320,7 @@ Task<Result<ClaimResult>> ClaimService::scan_rows(Claim& claim, const Writer& wr
 
 void ClaimService::wake_queue(const Bytes& bound) {
   const auto queue = queues_.find(bound);
-  if (queue != queues_.end()) queue->second.watches.front()->add_version(0);
+  if (queue != queues_.end()) queue->second.entries.front()->get_watch().add_version(0);
 }
 
 }  // namespace cirrus::storage

@@ -15,7 +15,8 @@ namespace cirrus::storage {
 //
 // A row belongs to at most one claim. The requests that wait for rows from one bound form a queue.
 // A change or a release wakes only its first request, which wakes the next when it leaves. The work
-// for an item therefore does not depend on the number of idle consumers.
+// for an item therefore does not depend on the number of idle consumers. A request includes a few
+// scans, and each further one is a read of its tenant.
 class ClaimService {
  public:
   ClaimService(ReplicaState& state, RowReader& reader, TenantMeter& meter)
@@ -27,16 +28,16 @@ class ClaimService {
   using Writer = rpc::StreamWriter<ClaimResult>;
   using ClaimKey = std::pair<uint64_t, uint64_t>;  // The connection's id and the claim's.
 
+  class Claim;
+  class QueueEntry;
+
   struct WaitQueue {
-    std::list<WatchIndex::Watch*> watches;
+    std::list<QueueEntry*> entries;
     // The last row that any of its requests has seen.
     Bytes last_row_key;
     Instant last_row_time;
     uint64_t lapse_count = 0;  // Of claims from the same bound.
   };
-
-  class Claim;
-  class QueueEntry;
 
   Instant get_time() const { return state_.get_runtime().get_time(); }
 
@@ -44,8 +45,11 @@ class ClaimService {
   void handle_claim_committed(const ClaimCommittedMessage& message, rpc::ReplyHandle caller);
 
   Task<Result<ClaimResult>> acquire_rows(Claim& claim, Writer& writer);
+  static Instant find_wait_end(const Claim& claim, const ClaimResult& result,
+                               const QueueEntry* entry, Instant deadline);
+  bool admit_rescan(const Claim& claim);
   Task<Result<ClaimResult>> scan_rows(Claim& claim, const Writer& writer);
-  Task<> wait_for_change(WatchIndex::Watch& watch, Duration timeout);
+  Task<bool> wait_for_change(WatchIndex::Watch& watch, Duration timeout);
   void wake_queue(const Bytes& bound);
 
   ReplicaState& state_;

@@ -320,32 +320,51 @@ void ReadService::send_rows(const RangeScan& scan, GetRangeReply& reply,
   record_read(scan.range.begin, reply.rows.size(), reply.rows.get_byte_size());
 }
 
-Task<> ReadService::handle_get_time_to_live(GetTimeToLiveRequest request,
-                                            rpc::Responder<GetTimeToLiveReply> responder) {
-  constexpr Duration kClockTimeout = 1s;
+void ReadService::handle_get_time_to_live(GetTimeToLiveRequest request,
+                                          TimeToLiveResponder responder) {
   const ReadContext& context = request.context;
   if (!authorize(context.tenant, responder) || !accept(check_key(request.key), responder) ||
-      !accept(admit_read(context, responder.get_principal()), responder)) {
-    co_return;
+      !accept(admit_read(context, responder.get_principal()), responder) ||
+      !admit_to_turn_queue(context, responder)) {
+    return;
   }
-  const std::optional<Slot> slot = acquire_read_slot(context.tenant, request.key.size(), responder);
-  if (!slot.has_value()) co_return;
+  if (std::optional<Slot> slot = acquire_read_slot(context.tenant, request.key.size(), responder)) {
+    tasks_.spawn(
+        finish_get_time_to_live(std::move(request), std::move(responder), *std::move(slot)));
+  }
+}
+
+// It returns only the deadline, so that no read holds a value while it waits for the time.
+Task<Result<UnixTime>> ReadService::read_deadline(const GetTimeToLiveRequest& request,
+                                                  const rpc::ReplyHandle& caller) {
+  const ReadContext& context = request.context;
   const KeyRange range = make_single_key_range(make_absolute_key(context.tenant, request.key));
-  Status status = co_await turns_.wait_for_turn(context.tenant, responder);
+  const Instant start_time = get_time();
+  Status status = co_await wait_for_version(get_read_point(context));
+  const Instant load_start_time = get_time();
+  if (status.is_ok()) status = co_await turns_.wait_for_turn(context.tenant, caller);
   if (status.is_ok()) status = co_await wait_until_readable(context, range);
-  if (!accept(status, responder)) co_return;
-  const Result<std::optional<Bytes>> value =
-      co_await reader_.get(range.begin, get_read_point(context));
-  if (!accept(value.to_status(), responder)) co_return;
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  const Result<std::optional<Bytes>> value = co_await reader_.get(
+      range.begin, get_read_point(context), get_max_queue_delay(context, caller.get_principal()));
+  CIRRUS_CO_RETURN_IF_ERROR(value);
   const BytesView stored_value = OptionalValue(*value).value_or(BytesView());
   record_read(range.begin, 1, stored_value.size());
-  const UnixTime deadline = StoredValue::decode(stored_value).deadline;
-  if (deadline == kNoDeadline) co_return responder.reply({});
+  record_delayed_read(context.tenant, start_time, load_start_time);
+  co_return StoredValue::decode(stored_value).deadline;
+}
+
+Task<> ReadService::finish_get_time_to_live(GetTimeToLiveRequest request,
+                                            TimeToLiveResponder responder, Slot /*slot*/) {
+  constexpr Duration kClockTimeout = 1s;
+  const Result<UnixTime> deadline = co_await read_deadline(request, responder);
+  if (!accept_load(deadline.to_status(), request.context, responder)) co_return;
+  if (*deadline == kNoDeadline) co_return responder.reply({});
   const std::optional<TimeBounds> now = co_await state_.clock.wait_for_time(kClockTimeout);
   if (!now.has_value()) {
     co_return responder.fail({ErrorCode::process_behind, "the cluster's time is not known"});
   }
-  responder.reply({std::max<Duration>(deadline - now->latest, 0s)});
+  responder.reply({std::max<Duration>(*deadline - now->latest, 0s)});
 }
 
 Task<> ReadService::handle_find_outcome(FindOutcomeRequest request,
@@ -411,6 +430,8 @@ Task<> ReadService::handle_estimate_size(EstimateSizeRequest request,
     // A refusal would fail a transaction with many concurrent requests in each of its attempts.
     FairSemaphore::Permit permit(split_permits_, request.tenant);
     co_await permit.wait_until_granted();
+    const Status room = co_await turns_.wait_for_turn(request.tenant, responder);
+    if (!accept(room, responder)) co_return;
     reply.split_keys = co_await sizes_.find_split_keys(request.tenant, range, part_count);
     for (Bytes& key : reply.split_keys) key.erase(0, kTenantPrefixBytes);
   }

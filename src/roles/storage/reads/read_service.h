@@ -31,6 +31,7 @@ class ReadService {
   using Slot = TenantSlots::Slot;
   using ValueResponder = rpc::Responder<GetValueReply>;
   using RangeResponder = rpc::Responder<GetRangeReply>;
+  using TimeToLiveResponder = rpc::Responder<GetTimeToLiveReply>;
 
   template <typename Request>
   struct QueuedRead {
@@ -62,8 +63,12 @@ class ReadService {
                           RangeResponder responder, Slot slot);
   void send_rows(const RangeScan& scan, GetRangeReply& reply, RangeResponder& responder);
 
-  Task<> handle_get_time_to_live(GetTimeToLiveRequest request,
-                                 rpc::Responder<GetTimeToLiveReply> responder);
+  void handle_get_time_to_live(GetTimeToLiveRequest request, TimeToLiveResponder responder);
+  Task<> finish_get_time_to_live(GetTimeToLiveRequest request, TimeToLiveResponder responder,
+                                 Slot slot);
+  Task<Result<UnixTime>> read_deadline(const GetTimeToLiveRequest& request,
+                                       const rpc::ReplyHandle& caller);
+
   Task<> handle_find_outcome(FindOutcomeRequest request,
                              rpc::Responder<FindOutcomeReply> responder);
   Task<> handle_estimate_size(EstimateSizeRequest request,

@@ -181,7 +181,8 @@ KnownValue RowReader::find_in_memory(BytesView key, Version version) {
   return state_.rows.find(key, version);
 }
 
-Task<Result<std::optional<Bytes>>> RowReader::get(Bytes key, ReadPoint point) {
+Task<Result<std::optional<Bytes>>> RowReader::get(Bytes key, ReadPoint point,
+                                                  Duration max_queue_delay) {
   const KeyRange range = make_single_key_range(key);
   while (true) {
     const Status readable = co_await wait_until_readable(range, point);
@@ -189,7 +190,7 @@ Task<Result<std::optional<Bytes>>> RowReader::get(Bytes key, ReadPoint point) {
     if (const KnownValue value = find_in_memory(key, point.version)) {
       co_return std::optional<Bytes>(*value);
     }
-    const Status loaded = co_await load_key(get_tenant_of_key(key), key);
+    const Status loaded = co_await load_key(get_tenant_of_key(key), key, max_queue_delay);
     CIRRUS_CO_RETURN_IF_ERROR(loaded);
   }
 }

@@ -12,6 +12,8 @@ namespace cirrus::storage {
 
 // The node's own disk reads queue under this id, so that they wait behind no tenant's backlog.
 inline constexpr TenantId kNodeTenant = std::numeric_limits<TenantId>::max();
+// Those of expiry have another, so that the stream does not wait behind a mass expiry.
+inline constexpr TenantId kExpiryTenant = kNodeTenant - 1;
 
 // What a read requires of its version.
 struct ReadPoint {
@@ -61,7 +63,9 @@ class RowReader {
   KnownValue find_in_memory(BytesView key, Version version);
   bool scan_in_memory(RangeScan& scan, RowVisitor visit);
 
-  Task<Result<std::optional<Bytes>>> get(Bytes key, ReadPoint point);
+  // `max_queue_delay` is that of load_key().
+  Task<Result<std::optional<Bytes>>> get(Bytes key, ReadPoint point,
+                                         Duration max_queue_delay = kNoTimeout);
   Task<Status> scan(RangeScan& scan, RowVisitor visit);
 
   // Waits behind the other disk reads of `tenant`. On success the row table has the key's value

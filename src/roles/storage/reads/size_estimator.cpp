@@ -15,6 +15,7 @@ constexpr size_t kRangesPerJob = 32;
 constexpr size_t kPartsPerJob = 16;
 // A client abandons a request that no replica answers within 1.5 s.
 constexpr Duration kMaxSplitDuration = 1s;
+constexpr size_t kMaxSplitKeyBytes = kMebibyte;
 
 constexpr Duration kMaxSamplingDuration = 250ms;
 constexpr size_t kSampledBlocksPerRequest = 1024;
@@ -116,13 +117,16 @@ Task<std::vector<Bytes>> SizeEstimator::find_split_keys(TenantId tenant, KeyRang
   const Instant deadline = state_.get_runtime().get_time() + kMaxSplitDuration;
   std::deque<Piece> pieces{{std::move(range), part_count}};
   std::vector<Bytes> all_keys;
-  for (; !pieces.empty() && state_.get_runtime().get_time() < deadline; pieces.pop_front()) {
+  for (size_t key_bytes = 0; !pieces.empty() && key_bytes < kMaxSplitKeyBytes &&
+                             state_.get_runtime().get_time() < deadline;
+       pieces.pop_front()) {
     const Piece& piece = pieces.front();
     const bool is_halved = piece.part_count > kPartsPerJob;
     auto job = [engine = state_.engine, piece, is_halved] {
       return engine->find_split_keys(piece.range, is_halved ? 2 : piece.part_count);
     };
     const std::vector<Bytes> keys = co_await run_job(tenant, std::move(job));
+    for (const Bytes& key : keys) key_bytes += key.size();
     all_keys.insert(all_keys.end(), keys.begin(), keys.end());
     if (!is_halved || keys.empty()) continue;
     pieces.push_back({{piece.range.begin, keys.front()}, piece.part_count / 2});

@@ -33,7 +33,16 @@ class WatchIndex {
       if (position_.has_value()) return;
       position_ = subscriptions_.emplace(key_, this);
       add_version(latest_version);
+      if (end_.empty()) return;
+      const auto next = std::next(*position_);
+      may_miss_changes_ = next != subscriptions_.end() && next->first < end_;
+      if (*position_ == subscriptions_.begin()) return;
+      Watch& previous = *std::prev(*position_)->second;
+      previous.may_miss_changes_ |= key_ < previous.end_;
     }
+
+    // Whether another watched range has begun inside this one during its last subscription.
+    bool may_miss_changes() const { return may_miss_changes_; }
 
     // Keeps only the first and the last of the versions that have not been taken.
     void add_version(Version version) {
@@ -61,6 +70,7 @@ class WatchIndex {
     std::optional<std::multimap<BytesView, Watch*>::iterator> position_;
     Version first_version_ = kNever;
     Version last_version_ = 0;
+    bool may_miss_changes_ = false;
     Condition changed_;
   };
 

@@ -16,7 +16,8 @@ constexpr size_t kMaxMinimalSampleCount = 250;
 
 bool MemoryManager::adapt_to_resident_bytes(size_t resident_bytes) {
   const size_t previous_limit = budget_.get_max_unpersisted_bytes();
-  budget_.set_table_bytes(rows_.get_memory_bytes());
+  sampled_unpersisted_bytes_ = get_unpersisted_bytes();
+  budget_.set_table_bytes(get_table_bytes());
   const size_t cache_bytes = rows_.get_value_cache().get_memory_bytes();
   budget_.adapt_to_resident_bytes(resident_bytes - std::min(resident_bytes, cache_bytes));
   minimal_sample_count_ = budget_.are_limits_minimal() ? minimal_sample_count_ + 1 : 0;
@@ -33,10 +34,19 @@ bool MemoryManager::adapt_to_resident_bytes(size_t resident_bytes) {
 
 // The two caches divide the keys in proportion to their capacities. A byte of rows counts a
 // quarter, because rows are larger, and also hold the cached ranges.
+//
+// The changes of one commit can take a third of a small node before the next sample, and rarely fit
+// the blocks of the rows that they evict.
 void MemoryManager::adapt_value_cache() {
-  const size_t capacity_bytes = budget_.get_value_cache_bytes();
+  constexpr size_t kAdaptationsPerCache = 64;
+  const size_t current_bytes = std::max(get_unpersisted_bytes(), sampled_unpersisted_bytes_);
+  next_cache_adaptation_bytes_ =
+      current_bytes + budget_.get_max_value_cache_bytes() / kAdaptationsPerCache;
+  const size_t sampled_capacity = budget_.get_value_cache_bytes();
+  const size_t capacity_bytes =
+      sampled_capacity - std::min(sampled_capacity, current_bytes - sampled_unpersisted_bytes_);
   const size_t table_bytes = budget_.get_row_table_bytes();
-  const size_t row_bytes = table_bytes - std::min(table_bytes, rows_.get_unpersisted_bytes());
+  const size_t row_bytes = table_bytes - std::min(table_bytes, get_unpersisted_bytes());
   const size_t total_bytes = std::max<size_t>(capacity_bytes + row_bytes / 4, 1);
   rows_.set_value_cache_limits(
       capacity_bytes, static_cast<double>(capacity_bytes) / static_cast<double>(total_bytes));
@@ -53,8 +63,9 @@ Task<> MemoryManager::evict_rows() {
     const bool was_overfull = is_table_overfull();
     const uint64_t last_sweep =
         rows_.get_sweep_count() + (is_emptying || is_eviction_behind() ? kMaxSweepCount : 1);
-    while (rows_.get_memory_bytes() > target_bytes && rows_.get_sweep_count() <= last_sweep) {
-      rows_.evict(target_bytes, slice_row_count_);
+    while (get_table_bytes() > target_bytes && rows_.get_sweep_count() <= last_sweep) {
+      rows_.evict(target_bytes - std::min(target_bytes, deadlines_.get_memory_bytes()),
+                  slice_row_count_);
       if (was_overfull) notify_memory_freed();
       co_await wait_for_phase(TurnPhase::next_turn);
     }
@@ -62,7 +73,7 @@ Task<> MemoryManager::evict_rows() {
         was_overfull && is_table_overfull() && rows_.get_sweep_count() > last_sweep;
     exhausted_version_ = is_exhausted ? version : kNever;
     notify_memory_freed();
-    if (rows_.get_memory_bytes() > max_bytes) co_await sleep_for(50ms);
+    if (get_table_bytes() > max_bytes) co_await sleep_for(50ms);
   }
 }
 

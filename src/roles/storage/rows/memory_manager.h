@@ -1,5 +1,6 @@
 #pragma once
 
+#include "roles/storage/expiry/deadline_index.h"
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/rows/row_table.h"
 #include "roles/storage/storage_options.h"
@@ -9,12 +10,25 @@
 namespace cirrus::storage {
 
 // Keeps a row table within its budget: it evicts cached rows, and tells the stream when to pause.
+// The unwritten entries of the deadline index count as dirty rows.
 class MemoryManager {
  public:
-  MemoryManager(RowTable& rows, const StorageOptions& options)
-      : rows_(rows), budget_(options.memory_bytes), slice_row_count_(4 * options.slice_row_count) {}
+  MemoryManager(RowTable& rows, const DeadlineIndex& deadlines, const StorageOptions& options)
+      : rows_(rows),
+        deadlines_(deadlines),
+        budget_(options.memory_bytes),
+        slice_row_count_(4 * options.slice_row_count) {}
 
   const MemoryBudget& get_budget() const { return budget_; }
+
+  uint64_t get_unpersisted_bytes() const {
+    return rows_.get_unpersisted_bytes() + deadlines_.get_memory_bytes();
+  }
+
+  // Whether fetches and scans must wait for a batch before they add further deadlines.
+  bool has_deadline_backlog() const {
+    return deadlines_.get_memory_bytes() > budget_.get_batch_bytes();
+  }
 
   bool is_window_full() const {
     return rows_.get_window_bytes() > budget_.get_max_window_bytes() || has_excess_pinned_rows();
@@ -47,18 +61,20 @@ class MemoryManager {
   // Never returns. Call request_eviction() after the table has grown, or has become evictable.
   Task<> evict_rows();
   void request_eviction() {
+    if (get_unpersisted_bytes() > next_cache_adaptation_bytes_) adapt_value_cache();
     if (needs_eviction()) eviction_needed_.notify_all();
   }
 
  private:
   void adapt_value_cache();
-  bool needs_eviction() const { return rows_.get_memory_bytes() > budget_.get_row_table_bytes(); }
+  size_t get_table_bytes() const {
+    return rows_.get_memory_bytes() + deadlines_.get_memory_bytes();
+  }
+  bool needs_eviction() const { return get_table_bytes() > budget_.get_row_table_bytes(); }
   bool has_excess_changes() const {
-    return rows_.get_unpersisted_bytes() > budget_.get_max_unpersisted_bytes();
+    return get_unpersisted_bytes() > budget_.get_max_unpersisted_bytes();
   }
-  bool is_table_overfull() const {
-    return rows_.get_memory_bytes() > budget_.get_max_row_table_bytes();
-  }
+  bool is_table_overfull() const { return get_table_bytes() > budget_.get_max_row_table_bytes(); }
   bool is_eviction_exhausted() const { return exhausted_version_ == rows_.get_evictable_version(); }
   // A small change, such as a range clear, can keep rows in memory that it does not count.
   bool has_excess_pinned_rows() const {
@@ -66,8 +82,13 @@ class MemoryManager {
   }
 
   RowTable& rows_;
+  const DeadlineIndex& deadlines_;
   MemoryBudget budget_;
   size_t slice_row_count_;
+  // The unpersisted bytes at the last sample of the resident size, and those at which the value
+  // cache next yields to them.
+  size_t sampled_unpersisted_bytes_ = 0;
+  size_t next_cache_adaptation_bytes_ = SIZE_MAX;
   // The evictable version at which the last eviction has left the table overfull, or kNever.
   Version exhausted_version_ = kNever;
   bool is_batch_awaiting_space_ = false;

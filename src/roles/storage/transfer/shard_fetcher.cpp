@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kPageTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMemoryPollInterval = 10ms;
 // Bounds the mutations that wait in memory for a batch.
 constexpr Duration kMaxBatchDuration = 2s;
 // A relay has more rows after each of its batches.
@@ -231,6 +232,8 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
   FetchPageRequest request{std::move(range), state_.versions.get_committed()};
   for (size_t byte_count = 0; !request.range.is_empty() && byte_count <= max_bytes &&
                               state_.get_runtime().get_time() < deadline;) {
+    const bool has_memory = co_await wait_for_deadline_memory(deadline);
+    if (!has_memory) break;
     // Each page also covers what the range may have grown by, outside both limits. Otherwise the
     // fetch would never overtake appends that are faster than its rate.
     const size_t growth_bytes = applier_.take_deferred_byte_count();
@@ -240,6 +243,7 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
     CIRRUS_CO_RETURN_IF_ERROR(page);
     const Status loader_status = co_await batch.last_job;
     CIRRUS_CO_RETURN_IF_ERROR(loader_status);
+    co_await index_deadlines(page->rows);
     const size_t page_bytes = page->rows.get_byte_size();
     const size_t paced_bytes = page_bytes - std::min(page_bytes, growth_bytes);
     fetched_bytes_ += page_bytes;
@@ -252,6 +256,30 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
     co_await state_.transfers.wait_for_bytes(paced_bytes);
   }
   co_return Status();
+}
+
+// The wait ends with the batch, because the stream may wait for that, and persistence for the
+// stream.
+Task<bool> ShardFetcher::wait_for_deadline_memory(Instant deadline) {
+  while (state_.memory.has_deadline_backlog()) {
+    if (state_.get_runtime().get_time() >= deadline) co_return false;
+    CIRRUS_PROBE("a fetch waits for a batch of deadlines");
+    state_.versions.wake_persistence();
+    co_await sleep_for(kMemoryPollInterval);
+  }
+  co_return true;
+}
+
+// The entries precede the installation, so the batch that completes the range has them too.
+Task<> ShardFetcher::index_deadlines(const KeyValueList& rows) {
+  for (size_t count = 0; const KeyValueView& row : rows) {
+    const UnixTime deadline = StoredValue::decode(row.value).deadline;
+    if (deadline == kNoDeadline) continue;
+    state_.deadlines.add_fetched_key(row.key, deadline);
+    if (++count % (4 * state_.options.slice_row_count) != 0) continue;
+    state_.memory.request_eviction();
+    co_await wait_for_phase(TurnPhase::next_turn);
+  }
 }
 
 Task<Result<FetchPageReply>> ShardFetcher::fetch_page(rpc::Endpoint source,

@@ -41,6 +41,8 @@ class ShardFetcher {
   Task<bool> fetch_in_slot(KeyRange range, size_t slot);
   Task<Status> fetch_batch(NodeInfo source, KeyRange range, Batch& batch);
   Task<Status> fetch_pages(rpc::Endpoint source, KeyRange range, Batch& batch);
+  Task<bool> wait_for_deadline_memory(Instant deadline);
+  Task<> index_deadlines(const KeyValueList& rows);
   Task<Result<FetchPageReply>> fetch_page(rpc::Endpoint source, FetchPageRequest request);
   Task<Result<Version>> install_batch(const Batch& batch);
   template <typename Function>

@@ -415,7 +415,7 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
       state_.shards.modify(version).set_owned(range);
       break;
     case TeamControl::Kind::restore_range:
-      state_.deadlines.add_unscanned_range(range);
+      state_.deadlines.restart_scans(range);
       state_.shards.modify(version).assign(range, {CopyState::complete, true});
       break;
     case TeamControl::Kind::drop_range:
@@ -592,7 +592,6 @@ Task<std::optional<Version>> StreamApplier::install_pages(std::span<const Fetche
   const Version version = state_.versions.get_applied() + 1;
   state_.rows.invalidate_range(range);
   state_.shards.modify(version).set_copy_state(range, CopyState::complete);
-  state_.deadlines.add_unscanned_range(range);
   record_range_change(range, version);
   const MutationList later_mutations = list_later_mutations(pages);
   co_await apply_mutations(later_mutations.get_encoded(), version);

@@ -1,0 +1,89 @@
+// Expiry with far more deadlines than the memory of a node holds.
+
+#include "simulator/checks/durable_copies.h"
+#include "unit/distributor/cluster_fixture.h"
+#include "unit/expiry/expiry_fixture.h"
+
+namespace cirrus::simulator {
+namespace {
+
+ClusterOptions make_options(EngineKind engine) {
+  ClusterOptions options = make_cluster_options(3);
+  options.engine = engine;
+  options.roles.storage->memory_bytes = 8 * kMebibyte;
+  options.roles.storage->persist_interval = 2s;
+  options.roles.distributor->min_split_bytes = 200 * kKibibyte;
+  return options;
+}
+
+class ManyDeadlines : public testing::WithParamInterface<EngineKind>, public ExpiryFixture {
+ protected:
+  ManyDeadlines() : ExpiryFixture(make_options(GetParam())) {}
+
+  // The deadlines are random in the order of the keys.
+  void set_random_rows(size_t row_count, Duration min_time_to_live, Duration max_time_to_live) {
+    constexpr size_t kBatchRowCount = 1000;
+    for (size_t count = 0; count < row_count; count += kBatchRowCount) {
+      commit_writes([&](Transaction& transaction) {
+        for (size_t index = 0; index < kBatchRowCount; ++index) {
+          transaction.set_time_to_live(random.draw_duration(min_time_to_live, max_time_to_live));
+          transaction.set("row/" + random.draw_bytes(8), "");
+        }
+      });
+      world_.run_for(50ms);
+    }
+  }
+
+  uint64_t count_index_keys(Process& member) {
+    const ClonedCopy copy(member, make_options(GetParam()));
+    const KeyRange range = storage::get_deadline_index_range();
+    uint64_t count = 0;
+    const auto count_key = [&](BytesView /*key*/, BytesView /*value*/) { return ++count > 0; };
+    Engine& engine = *copy.replica->engine;
+    EXPECT_TRUE(engine.scan(range.begin, range.end, false, ReadMode::blocking, count_key).is_ok());
+    return count;
+  }
+
+  Random random{1};
+};
+
+TEST_P(ManyDeadlines, KeysExpireOnTimeThroughARollingRestartAndAMove) {
+  constexpr int kProbeCount = 70;
+  set_random_rows(60'000, 1s, 200s);
+  const Duration start_time = world_.get_time();
+  const auto make_probe_key = [](int index) { return fmt::format("row/{:c}probe", 3 * index); };
+  commit_writes([&](Transaction& transaction) {
+    for (int index = 10; index < kProbeCount; ++index) {
+      transaction.set_time_to_live(index * 1s);
+      transaction.set(make_probe_key(index), "");
+    }
+  });
+  const ProcessList members = cluster_.find_roles(RoleKind::storage);
+  for (int index = 10; index < kProbeCount; ++index) {
+    if (index % 2 == 0 && index < 16) members[(index - 10) / 2]->restart();
+    for (int count = 0; index == 16 && count < 3; ++count) cluster_.add_machine({kStorageOnly});
+    run_until_time(start_time + index * 1s + 2s);
+    EXPECT_FALSE(has_key(make_probe_key(index))) << index;
+  }
+  EXPECT_GT(count_index_keys(*cluster_.get_nodes().back()), 5000);
+}
+
+TEST_P(ManyDeadlines, TheEntriesOfClearedRowsDoNotAccumulate) {
+  constexpr size_t kRowCount = 4000;
+  Process& member = *cluster_.find_roles(RoleKind::storage).front();
+  for (int count = 0; count < 10; ++count) {
+    commit_writes([](Transaction& transaction) { transaction.clear_range("row/", "row0"); });
+    set_random_rows(kRowCount, 24h, 48h);
+    world_.run_for(8s);
+    EXPECT_LE(count_index_keys(member), 5 * kRowCount);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Engines, ManyDeadlines,
+                         testing::Values(EngineKind::native, EngineKind::rocksdb),
+                         [](const auto& test) {
+                           return kEngineNames[static_cast<int>(test.param)];
+                         });
+
+}  // namespace
+}  // namespace cirrus::simulator
