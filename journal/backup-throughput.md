@@ -12,3 +12,27 @@ The goal is a lag under 5 s against a store with 100 ms and 30 MB/s for each con
 | What bounds a task? | 10 s of reading, and the worker's 12 uploads | Halving a span after a timeout wastes 60 s for each halving. |
 | Which number does an object's name have? | The highest that its manifest can get | The next manifest's number, as before, would let retention delete an object that a later manifest lists. |
 | A slow or failed worker | Estimated durations, and a probe before its return | A duplicate task on another worker doubles the load if the store's total rate is the limit. |
+
+## Measured
+
+`benchmarks/measure_backup_limits.py` at 96a71015, one run each. Seven nodes with one replica, the writer and the store's Python server shared four cores of a machine whose load average was about 100.
+
+| | 8 MB/s | 80 MB/s |
+|---|---|---|
+| Highest lag in 20 s | 1.8 s | 2.6 s |
+| Below 5 s again, after a stall of 30 s | 3.1 s | 28.3 s |
+| Largest stateless node, with `--memory 1GiB` | 231 MB | 478 MB |
+| `backup verify` | 426 MB in 1.8 s | 6,354 MB in 10.0 s |
+| Retention | 138 objects in 1.0 s | 1,322 objects in 6.5 s |
+| A whole restore of an empty tenant | 29 manifests in 1.9 s | 40 manifests in 2.1 s |
+
+The memory led to objects of at most a 128th of `--memory`. The scripts gave: a burst of 200 MB at 2 MB/s for each connection restorable after 12 s; 16 teams at a lag of 0.3 to 0.5 s from 8 s after a stall on; one stall of 21 s when a worker lost the store.
+
+By these rates, 40 TB take 17.5 hours to verify, and a day's 7 million objects 9.6 hours to delete. A store that keeps seven passes of 40 TB takes seven times as long to verify.
+The plan of a restore is unchanged. In the simulator it reads over 100 manifests a second at 100 ms, so two days of them take under half an hour.
+
+## Not done
+
+- No run had 250,000 transactions/s or 100 teams, and no snapshot pass was timed.
+- A worker that loses the store during a task stalls the backup once, until that task fails.
+- A span makes no durable progress before all its tasks have ended, so a new manager repeats up to eight spans.

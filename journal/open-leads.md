@@ -21,7 +21,7 @@ otherwise. Paths are below `src/`.
 - An empty feed range at the position `\xff` fails with 10502 (seen).
 - If the only commit proxy's machine drops new connections, new clients time out (seen). A controller that cannot connect to a log may never trim it.
 - `make_lease_context` may combine an old read version with a newer view, and expire a restore's lease early.
-- The backup's audit begins again with each manager, and so may never reach old objects. A retention that is raised while the store is full may revert.
+- A writer that is killed leaves a `.tmp` file in a backup directory for good (seen).
 - Transient read errors of the newest manifest may shorten a restore. `backup start` of 0.4.0 still resets a retention (seen).
 - With the logs and one table lost, a plan removed the empty tenants, and listed that (seen once).
 - A plan-only `recover` applies revocations, but prints "nothing has changed". A restore of snapshots ignores ids that only the backup has.

@@ -203,8 +203,9 @@ Task<Result<RestorePlan>> plan_restore(const Repository& repository, RestorePoin
     co_return make_error(ErrorCode::data_corrupt, "manifest {} has no snapshot pass for version {}",
                          manifest->sequence, version);
   }
-  co_return RestorePlan{version, *pass, last_sequence, selection->window.get_bounds().latest_time,
-                        wall_offset};
+  co_return RestorePlan{version,       *pass,
+                        last_sequence, selection->window.get_bounds().latest_time,
+                        wall_offset,   manifest->history.incarnation};
 }
 
 Task<Error> explain_read_error(const Repository& repository, RestorePlan plan, Error error) {

@@ -28,8 +28,9 @@ struct RestorePlan {
   Version version = 0;
   CompletedPass pass;
   SequenceNumber last_sequence = 0;
-  UnixTime window_end_time{};  // By the wall clocks.
-  Duration wall_offset{};      // That of the source's ClockState, which its deadlines lack.
+  UnixTime window_end_time{};     // By the wall clocks.
+  Duration wall_offset{};         // That of the source's ClockState, which its deadlines lack.
+  IncarnationId incarnation = 0;  // Of `version`.
 };
 
 // Fails with not_restorable, and then lists the windows or the time samples around the point. If

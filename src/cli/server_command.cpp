@@ -12,6 +12,7 @@
 #include "node/node.h"
 #include "object_stores/threaded_object_store.h"
 #include "protocol/cluster_file_updater.h"
+#include "roles/backup/backup_options.h"
 #include "roles/resolver/resolver.h"
 #include "roles/storage/engine_selection.h"
 #include "roles/storage/storage_options.h"
@@ -143,21 +144,32 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
                       options.memory_bytes, kMinMemoryBytes / kMebibyte);
   }
   node.roles.storage->memory_bytes = options.memory_bytes;
+  // A backup worker holds up to about 60 times this size.
+  size_t& object_bytes = node.roles.backup->object_bytes;
+  object_bytes = std::min<size_t>(object_bytes, options.memory_bytes / 128);
   node.roles.resolver->max_history_bytes = options.memory_bytes / 4;
   node.open_engine = make_production_opener(
       options.storage_engine == "native" ? EngineFormat::native : EngineFormat::rocksdb);
   return node;
 }
 
-// The write leaves the event loop. If it fails, the node still follows the coordinators in memory.
-Task<> rewrite_cluster_file(Runtime& runtime, ClusterFileUpdater updater,
-                            ClusterFile cluster_file) {
-  Task<Status> write = run_when_space_permits(runtime, DiskLane::control,
-                                              [updater] { return updater.write_file(); });
-  const Status status = co_await std::move(write);
-  if (status.is_ok()) co_return;
-  runtime.log(Severity::warning, "cluster_file_not_written", "{}; its content should now be {}",
-              status.get_error().message, cluster_file.to_string());
+// The file's volume may stall, so the write blocks no lane of the disk. If it fails, the node still
+// follows the coordinators in memory.
+Task<> rewrite_cluster_file(Runtime& runtime, const ClusterFileUpdater& updater,
+                            std::optional<ClusterFile>& pending_content) {
+  constexpr Duration kFullDiskRetryInterval = 1s;
+  while (pending_content.has_value()) {
+    const ClusterFile content = *std::exchange(pending_content, std::nullopt);
+    auto write = [updater] { return updater.write_file(); };
+    const Status status = co_await runtime.compute_blocking_result(std::move(write));
+    if (status.has_error(ErrorCode::disk_full)) {
+      pending_content = pending_content.value_or(content);
+      co_await sleep_for(kFullDiskRetryInterval);
+    } else if (!status.is_ok()) {
+      runtime.log(Severity::warning, "cluster_file_not_written", "{}; its content should now be {}",
+                  status.get_error().message, content.to_string());
+    }
+  }
 }
 
 // A node recovers from a crash at any point, so it exits without waiting for its disk threads.
@@ -194,11 +206,13 @@ Status run_server(const ServerOptions& options) {
   tasks.spawn(exit_on_signal(runtime, node->shutdown));
   tasks.spawn(exit_on_replaced_directory(runtime));
   ClusterFileUpdater updater(options.connection.cluster_file_path, node->cluster_file);
+  std::optional<ClusterFile> pending_content;
   TaskGroup file_writer(runtime.get_scheduler());
   node->on_cluster_file_change = [&](const ClusterFile& cluster_file) {
-    file_writer.cancel_all();  // An earlier write may still wait for disk space.
     updater.record_content(cluster_file);
-    file_writer.spawn(rewrite_cluster_file(runtime, updater, cluster_file));
+    pending_content = cluster_file;
+    if (file_writer.size() == 0)
+      file_writer.spawn(rewrite_cluster_file(runtime, updater, pending_content));
   };
   node->reload_cluster_file = [path = options.connection.cluster_file_path] {
     return read_cluster_file(path);

@@ -145,8 +145,8 @@ Status run_shell(const ShellOptions& options) {
                     {.transport = settings->transport,
                      .default_tenant_name = *tenant_name,
                      .on_cluster_file_change = settings->on_cluster_file_change});
-  database.get_options().reload_cluster_file = [&options] {
-    return read_cluster_file(options.connection.cluster_file_path);
+  database.get_options().reload_cluster_file = [path = options.connection.cluster_file_path] {
+    return read_cluster_file(path);
   };
   const Duration timeout = from_seconds(options.timeout_seconds);
   CIRRUS_RETURN_IF_ERROR(runtime.run(database.wait_until_connected(timeout)));

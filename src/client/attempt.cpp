@@ -21,6 +21,13 @@ Task<> Attempt::AdmissionGuard::wait_until_admitted() const {
   while (!is_admitted()) co_await attempt_.permit_->wait_for_grant();
 }
 
+Task<> Attempt::AdmissionGuard::wait_while_team_serves(const ReplicaSet& replicas) const {
+  while (!is_admitted() &&
+         !std::ranges::all_of(replicas.get_replicas(), &Replica::has_failed_since_reply)) {
+    co_await attempt_.permit_->wait_for_grant(attempt_.context_.options.stall_timeout);
+  }
+}
+
 void Attempt::replace_timeouts(Duration timeout) {
   watch_timeout_ = timeout;
   for (Waiter& operation : running_operations_) {
@@ -168,9 +175,11 @@ Task<Result<Version>> Attempt::obtain_read_version() {
     if (tenant_ == nullptr && !requested_version_.has_value()) tenant_ = tenant_entry_->current;
     if (must_wait_for_quota_backlog()) co_await tenant_->quota_queue.wait_for_backlog();
     // The keys that will be read are unknown, and most tenants have one shard.
-    const AdmissionGuard admission(
-        *this, tenant_ != nullptr ? StorageReader::find_replicas(*tenant_, {}) : nullptr);
-    co_await admission.wait_until_admitted();
+    ReplicaSet* replicas =
+        tenant_ != nullptr ? StorageReader::find_replicas(*tenant_, {}) : nullptr;
+    const AdmissionGuard admission(*this, replicas);
+    co_await (replicas != nullptr ? admission.wait_while_team_serves(*replicas)
+                                  : admission.wait_until_admitted());
     // A read version exists without the tenant, so only later reads report a missing one.
     const Status status = co_await prepare_reads();
     if (!read_version_.has_value()) co_return status.get_error();

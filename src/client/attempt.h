@@ -51,6 +51,8 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
       return !attempt_.permit_.has_value() || attempt_.permit_->is_granted();
     }
     Task<> wait_until_admitted() const;
+    // Also returns once no replica answers, because reads of such a team keep their permits.
+    Task<> wait_while_team_serves(const ReplicaSet& replicas) const;
 
    private:
     Attempt& attempt_;

@@ -61,6 +61,10 @@ Database::Database(Runtime& runtime, ClusterFile cluster_file, DatabaseOptions o
 
 Database::~Database() = default;
 
+const ClusterFile& Database::get_cluster_file() const {
+  return context_->follower.get_cluster_file();
+}
+
 Status Database::check_health() const { return context_->follower.check_health(); }
 
 Task<Status> Database::wait_until_connected(Duration timeout) {

@@ -69,6 +69,8 @@ class Database {
 
   // Fails with the cause while the client reaches no node of its cluster. Sends no request.
   Status check_health() const;
+  // It follows the coordinators.
+  const ClusterFile& get_cluster_file() const;
 
   // Sends no request. If the tenant does not exist, reads and commits fail with tenant_not_found.
   Tenant open_tenant(BytesView name);

@@ -46,10 +46,13 @@ struct DatabaseOptions {
   // The tenant of a transaction that names none. If empty: the credential's, or else "default".
   Bytes default_tenant_name;
 
-  // Called with each new coordinator set or incarnation, so that the owner can rewrite its cluster
-  // file.
+  // Both functions may block. Copies of them run outside the event loop, and may outlive the
+  // database, so they must own all that they use.
+  //
+  // Called with new coordinator sets and incarnations, one call at a time, so that the owner can
+  // rewrite its cluster file.
   std::function<void(const ClusterFile&)> on_cluster_file_change;
-  // Reads the cluster file again. Called on the event loop while no node sends a view.
+  // Reads the cluster file again, while no node sends a view.
   std::function<Result<ClusterFile>()> reload_cluster_file;
 
   // Databases that share this object fail together with history_diverged. If null: a new one.

@@ -132,6 +132,20 @@ void ClusterMembership::update_cluster_file(const Membership& membership) {
   if (options_.on_cluster_file_change) options_.on_cluster_file_change(cluster_file_);
 }
 
+// Clients may share the file. After a restore without marks it names an incarnation that the
+// cluster lacks, and only an operator's command, which changes the lineage, may replace that.
+void ClusterMembership::record_incarnation(const Lineage& lineage, bool has_lineage_changed) {
+  const ClusterIncarnation incarnation{identity_.instance_id, lineage.get_id()};
+  ClusterIncarnation& recorded = cluster_file_.incarnation;
+  if (lineage.is_pending() || recorded == incarnation) return;
+  const bool is_recorded_later = recorded.instance_id == incarnation.instance_id &&
+                                 recorded.incarnation_id != 0 && !recorded.is_pending &&
+                                 !lineage.contains(recorded.incarnation_id);
+  if (is_recorded_later && !has_lineage_changed) return;
+  recorded = incarnation;
+  if (options_.on_cluster_file_change) options_.on_cluster_file_change(cluster_file_);
+}
+
 void ClusterMembership::report_missing_controller() {
   const Instant now = context_.runtime.get_time();
   const VoteCounter& counter = elector_.get_counter();
@@ -146,6 +160,7 @@ void ClusterMembership::report_missing_controller() {
 // new ones are then named only by a view that a peer has relayed, or by the cluster file.
 // After a restore, that file may instead be newer than the disks.
 Task<> ClusterMembership::search_for_coordinators() {
+  TaskGroup reader(context_.runtime.get_scheduler());
   while (true) {
     co_await sleep_until_tick(context_.runtime, kSearchInterval);
     if (elector_.get_counter().find_majority_nominee().has_value()) continue;
@@ -155,12 +170,16 @@ Task<> ClusterMembership::search_for_coordinators() {
       add_coordinator_contacts(identity_.published_value->state);
     }
     if (!options_.reload_cluster_file) continue;
-    const Future<Result<ClusterFile>> read =
-        context_.runtime.get_disk().run(DiskLane::control, options_.reload_cluster_file);
-    const Result<ClusterFile>& stored = co_await read;
-    if (!stored.is_ok() || stored->cluster_id != cluster_file_.cluster_id) continue;
-    for (const Address& address : stored->coordinators) elector_.add_contact(address);
+    if (reader.size() == 0) reader.spawn(add_stored_contacts());
   }
+}
+
+// The file's volume may stall, so neither a lane of the disk nor the search waits for it.
+Task<> ClusterMembership::add_stored_contacts() {
+  const Result<ClusterFile> stored =
+      co_await context_.runtime.compute_blocking_result(options_.reload_cluster_file);
+  if (!stored.is_ok() || stored->cluster_id != cluster_file_.cluster_id) co_return;
+  for (const Address& address : stored->coordinators) elector_.add_contact(address);
 }
 
 // After a forced change, none of this node's contacts may be left to name the new coordinators.
@@ -240,18 +259,16 @@ void ClusterMembership::apply_view(const ClusterView& view) {
   identity_.newest_generation = std::max(identity_.newest_generation, view.get_generation().id);
   if (identity_.history_evidence && is_evidence_resolved(*identity_.history_evidence, view))
     identity_.history_evidence.reset();
+  std::optional<Lineage> previous_lineage;
+  if (identity_.published_value)
+    previous_lineage = identity_.published_value->state.history.lineage;
   if (!identity_.published_value || identity_.published_value->stamp < view.register_stamp ||
       have_histories_forked(identity_.published_value->state.history, view.state.history)) {
     identity_.published_value = get_published_value(view);
   }
   const Lineage& lineage = identity_.published_value->state.history.lineage;
   context_.transport.bind_to_restore(lineage.get_restore_id());
-  const ClusterIncarnation incarnation{identity_.instance_id, lineage.get_id()};
-  if (!lineage.is_pending() &&
-      std::exchange(cluster_file_.incarnation, incarnation) != incarnation &&
-      options_.on_cluster_file_change) {
-    options_.on_cluster_file_change(cluster_file_);
-  }
+  record_incarnation(lineage, previous_lineage.has_value() && *previous_lineage != lineage);
   const ClusterConfiguration& configuration = view.state.configuration;
   identity_.is_retired = configuration.is_retired(identity_.node_id) ||
                          (identity_.is_retired && configuration.is_drained(identity_.node_id));

@@ -40,8 +40,10 @@ class ClusterMembership {
   Task<> join_instance(uint64_t instance_id);
   Status check_cluster() const;
   void update_cluster_file(const Membership& membership);
+  void record_incarnation(const Lineage& lineage, bool has_lineage_changed);
   void report_missing_controller();
   Task<> search_for_coordinators();
+  Task<> add_stored_contacts();
   Task<> search_later_epochs();
   Task<> watch_views();
   Task<> watch_revocations();

@@ -53,6 +53,15 @@ struct BackupConfiguration {
   friend bool operator==(const BackupConfiguration&, const BackupConfiguration&) = default;
 };
 
+// A full store may have no manifest with the retention that its backup had when it was stopped.
+struct StoppedBackup {
+  uint64_t store_id = 0;
+  Duration retention{};
+  CIRRUS_STORED_FIELDS((1, store_id), (2, retention));
+
+  friend bool operator==(const StoppedBackup&, const StoppedBackup&) = default;
+};
+
 struct BackupChange {
   std::optional<BackupConfiguration> configuration;  // Empty to stop the backup.
   CIRRUS_FIELDS((1, configuration));

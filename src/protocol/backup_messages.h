@@ -65,9 +65,10 @@ struct BackupStatus {
   std::optional<Lineage> lineage;       // Absent from version 0.4.0.
   // On request: how far the wall clocks are ahead of `wall_offset`, until the cluster accepts that.
   Duration clock_disagreement{};
+  std::vector<StoppedBackup> stopped_backups;
   CIRRUS_FIELDS((1, configuration), (2, progress), (3, committed_version), (4, instance_id),
                 (5, configuration_version), (6, restores), (7, lineage), (80, wall_offset),
-                (81, clock_disagreement));
+                (81, clock_disagreement), (8, stopped_backups));
 
   // The step may end or last, so these bound what converts the cluster's time to the wall clocks'.
   Duration get_min_wall_offset() const {

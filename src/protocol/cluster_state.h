@@ -107,11 +107,13 @@ struct ClusterConfiguration {
   // Every later generation starts above this version, by a lossless jump. It never decreases.
   Version min_version = 0;
   std::optional<BackupConfiguration> backup;
+  std::vector<StoppedBackup> stopped_backups;  // The last few, oldest first.
   CIRRUS_STORED_FIELDS((1, replica_count), (2, commit_proxy_count), (3, read_version_proxy_count),
                        (4, resolver_count), (5, log_group_count), (6, spare_storage_count),
                        (7, drained_nodes), (8, revoked_credentials), (9, version),
                        (12, maintenance), (13, retired_nodes), (14, drain_targets),
-                       (15, recent_changes), (20, min_version), (40, backup));
+                       (15, recent_changes), (20, min_version), (40, backup),
+                       (41, stopped_backups));
 
   bool is_drained(NodeId node) const {
     return std::ranges::find(drained_nodes, node) != drained_nodes.end();

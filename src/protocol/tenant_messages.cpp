@@ -16,7 +16,12 @@ Status check_limit(std::string_view unit, size_t count, size_t max_count) {
 }  // namespace
 
 Status validate_tenant_changes(const ChangeTenantsRequest& request, size_t size_limit_bytes) {
-  for (const Bytes& name : request.created_names) CIRRUS_RETURN_IF_ERROR(check_tenant_name(name));
+  for (const Bytes& name : request.created_names) {
+    CIRRUS_RETURN_IF_ERROR(check_tenant_name(name));
+    // No command could name such a tenant.
+    if (name.empty())
+      return Error{ErrorCode::invalid_tenant_name, "a tenant name must not be empty"};
+  }
   const size_t tenant_count = request.deleted_tenants.size() + request.created_names.size();
   CIRRUS_RETURN_IF_ERROR(check_limit("tenants", tenant_count, kMaxTenantsPerRequest));
   if (request.key_reads.has_value()) {

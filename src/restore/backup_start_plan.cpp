@@ -27,8 +27,27 @@ Task<Result<backup::Repository>> open_configured_store(Runtime& runtime, backup:
                        store_id, url);
 }
 
+// A full store silences a writer that still runs.
+Task<Status> check_free_space(const backup::Repository& repository,
+                              backup::SequenceNumber sequence) {
+  constexpr size_t kProbeBytes = 8 * kMebibyte;
+  const std::string name =
+      backup::draw_data_name(sequence, "probe", repository.get_runtime().get_random());
+  const Status status = co_await repository.create_object(name, Bytes(kProbeBytes, '\0'));
+  if (status.has_error(ErrorCode::disk_full)) {
+    co_return make_error(ErrorCode::disk_full,
+                         "{} is full, so another copy of this cluster may be waiting to write to "
+                         "it, and nothing has changed; free space, or choose another URL",
+                         repository.get_store().get_url());
+  }
+  if (!status.has_error(ErrorCode::object_exists)) CIRRUS_CO_RETURN_IF_ERROR(status);
+  co_return co_await repository.get_store().delete_object(name);
+}
+
 Task<Status> check_writer_is_silent(const backup::Repository& repository,
                                     backup::SequenceNumber next_sequence) {
+  const Status space = co_await check_free_space(repository, next_sequence);
+  CIRRUS_CO_RETURN_IF_ERROR(space);
   const Instant deadline = repository.get_runtime().get_time() + kSilenceDuration;
   while (repository.get_runtime().get_time() < deadline) {
     co_await sleep_for(kPollInterval);
@@ -88,10 +107,13 @@ Task<Result<BackupConfiguration>> plan_backup_start(Database& database, BackupSt
   CIRRUS_CO_RETURN_IF_ERROR(end);
   const std::optional<backup::Manifest>& newest = end->manifest;
 
+  backup::ChainState stored = newest.value_or(backup::Manifest()).state;
+  for (const StoppedBackup& stopped : status.stopped_backups) {
+    if (stopped.store_id != repository->get_identity().store_id) continue;
+    stored.retention = std::max(stored.retention, stopped.retention);
+  }
   const Result<Duration> chosen_retention =
-      retention.has_value()
-          ? *retention
-          : choose_retention(configured, is_running, newest.value_or(backup::Manifest()).state);
+      retention.has_value() ? *retention : choose_retention(configured, is_running, stored);
   CIRRUS_CO_RETURN_IF_ERROR(chosen_retention);
   BackupConfiguration configuration{repository->get_destination(), *chosen_retention};
   if (is_running && configured.has_value()) configuration.run_id = configured->run_id;

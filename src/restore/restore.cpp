@@ -105,10 +105,14 @@ Task<Result<restore::TenantSource>> make_source(const backup::Repository& reposi
       }};
   if (!request.tenant_name.has_value())
     source.replacement = {.default_quota = catalog->default_quota};
+  // A copy of this cluster's disks has its instance id, but another history.
+  const bool is_other_instance = repository.get_identity().owner.instance_id != cluster.instance_id;
+  source.is_from_other_cluster =
+      is_other_instance ||
+      (cluster.lineage.has_value() && cluster.lineage->get_id() != plan->incarnation);
   // Two clusters share only the time of the wall clocks. A later step can undo an accepted one, so
   // only the offsets that make a deadline late count.
-  source.is_from_other_cluster = repository.get_identity().owner.instance_id != cluster.instance_id;
-  if (source.is_from_other_cluster) {
+  if (is_other_instance) {
     source.deadline_shift = std::max<Duration>(plan->wall_offset, 0s) -
                             std::min<Duration>(cluster.get_min_wall_offset(), 0s);
   }

@@ -33,8 +33,7 @@ class StagingJob {
       });
     }
     if (status.is_ok()) status = co_await write_tenants_while_leased();
-    if (status.is_ok())
-      status = co_await client_.advance_version(choose_min_version(), kMaxRestoredVersion);
+    if (status.is_ok()) status = co_await raise_version();
     if (status.is_ok() && is_resumable()) status = co_await run_in_each_tenant(remove_markers);
     if (status.is_ok()) status = co_await client_.publish_restore(publication_);
     lease_.end_renewals();
@@ -51,6 +50,14 @@ class StagingJob {
 
  private:
   bool is_resumable() const { return !source_.fingerprint.empty(); }
+
+  Task<Status> raise_version() {
+    const Result<BackupStatus> cluster = co_await client_.get_status();
+    CIRRUS_CO_RETURN_IF_ERROR(cluster);
+    // A copy without a mark has this cluster's incarnation too.
+    source_.is_from_other_cluster |= progress_.version > cluster->committed_version;
+    co_return co_await client_.advance_version(choose_min_version(), kMaxRestoredVersion);
+  }
 
   // Another cluster may have committed far beyond the restored version. A subscriber's position of
   // that history must precede the start of the new feed. The random part separates the clusters

@@ -97,7 +97,9 @@ Status Authenticator::check_validity(const Credential& credential) const {
 Task<> Authenticator::reload_credential() {
   while (true) {
     co_await sleep_for(kReloadInterval);
-    const Result<bool> has_changed = tls_->reload(revoked_ids_);
+    auto read = [source = tls_->get_source()] { return read_texts(source); };
+    const Result<PemTexts> texts = co_await runtime_.compute_blocking_result(std::move(read));
+    const Result<bool> has_changed = tls_->apply_texts(texts, revoked_ids_);
     if (!has_changed.is_ok()) {
       runtime_.log(Severity::error, "credential_not_reloaded", "{}; the previous one stays in use",
                    has_changed.get_error().message);

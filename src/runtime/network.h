@@ -49,6 +49,9 @@ class Network {
   // Has no timeout of its own; cancel the task to give up.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address) = 0;
 
+  // Returns the numeric addresses of a host. Has no timeout of its own.
+  virtual Task<Result<std::vector<Address>>> resolve_address(Address address) = 0;
+
   // Returns once a successful lookup of `address` does not list `resolved_address`.
   virtual Task<> wait_for_address_change(Address address, Address resolved_address) = 0;
 

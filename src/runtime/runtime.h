@@ -65,6 +65,19 @@ class Runtime {
   // continues if its caller is cancelled, so it must own all that it uses.
   virtual Task<> run_in_worker(std::function<void()> job) = 0;
 
+  // The same for a job that may block without a bound, such as the read of a file outside the data
+  // directory. It delays no other job, and not the exit. The caller bounds the number of such jobs.
+  virtual Task<> run_blocking_job(std::function<void()> job) = 0;
+
+  // Returns the result of `job`, which runs as run_blocking_job() describes.
+  template <typename Job>
+  Task<std::invoke_result_t<Job>> compute_blocking_result(Job job) {
+    const auto result = std::make_shared<std::optional<std::invoke_result_t<Job>>>();
+    std::function<void()> store = [result, job = std::move(job)] { result->emplace(job()); };
+    co_await run_blocking_job(std::move(store));
+    co_return std::move(*result).value();
+  }
+
   // How long the machine has been suspended since its boot. get_time() omits that time.
   virtual Duration get_suspended_time() const = 0;
 

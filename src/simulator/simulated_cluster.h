@@ -71,6 +71,9 @@ class SimulatedCluster {
 
   // Gives a node the current cluster file for its next start, as an operator would.
   void update_cluster_file(const Process& node);
+  const ClusterFile& get_node_cluster_file(const Process& node) const {
+    return nodes_.at(node.get_name()).cluster_file;
+  }
 
   // Takes effect at the next start of `node`.
   void set_capabilities(const Process& node, NodeCapabilities capabilities) {

@@ -167,3 +167,38 @@ def test_tenant_credential_reaches_no_tenant_of_a_recreated_cluster(secure_clust
                 assert outcomes == [PERMISSION_DENIED] * 2, f"{path.name} in tenant {tenant}"
     finally:
         recreated.stop()
+
+
+# A write lease blocks each open() of the file, as a stalled volume does.
+READS_BESIDE_LEASE = """
+import fcntl, os, signal, time, fdb
+fdb.api_version(730)
+database = fdb.open()
+database[b"key"]
+signal.signal(signal.SIGIO, signal.SIG_IGN)
+descriptor = os.open(os.environ["CIRRUSKV_CREDENTIAL"], os.O_RDWR)
+while True:
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        break
+    except BlockingIOError:
+        pass
+while fcntl.fcntl(descriptor, fcntl.F_GETLEASE) == fcntl.F_WRLCK:
+    time.sleep(0.05)
+database[b"key"]
+print(next(line for line in open("/proc/locks") if f" {os.getpid()} " in line).split()[2])
+"""
+
+
+def test_read_succeeds_while_reload_of_credential_blocks(secure_cluster, tmp_path):
+    path = tmp_path / "credential.pem"
+    shutil.copy(secure_cluster.issue_credential("leased.pem", "--tenant", "shop"), path)
+    output = run_program(secure_cluster, program=READS_BESIDE_LEASE, CIRRUSKV_CREDENTIAL=str(path))
+    assert output == ["BREAKING"]
+
+
+def test_expired_credential_is_named_on_stderr(secure_cluster, capfd):
+    path = secure_cluster.issue_credential("brief.pem", "--tenant", "shop", "--valid-for", "1s")
+    time.sleep(2)
+    assert run_program(secure_cluster, CIRRUSKV_CREDENTIAL=str(path))[0] == INVALID_CREDENTIAL
+    assert "has expired" in capfd.readouterr().err

@@ -42,16 +42,18 @@ void open_handle(DatabaseHandle* handle, ClusterFile cluster_file, std::string p
   if (options.transport.tls != nullptr && !handle->cluster_file_path.empty()) {
     options.transport.tls->get_revocation_file().load_ids(absolute_path);
   }
-  ClusterFileUpdater updater(absolute_path, handle->cluster_file);
-  options.on_cluster_file_change = [handle, updater](const ClusterFile& changed) mutable {
-    handle->cluster_file = changed;
-    updater.write_content_if_permitted(changed);
-    const Status status = updater.store_incarnation_privately();
-    if (status.is_ok()) return;
-    get_network_thread().get_runtime().log(Severity::warning, "incarnation_not_stored", "{}",
-                                           status.get_error().message);
-  };
   if (!handle->cluster_file_path.empty()) {
+    const auto updater = std::make_shared<ClusterFileUpdater>(absolute_path, handle->cluster_file);
+    options.on_cluster_file_change =
+        [updater, &runtime = handle->get_thread().get_runtime()](const ClusterFile& changed) {
+          updater->write_content_if_permitted(changed);
+          const Status status = updater->store_incarnation_privately();
+          if (status.is_ok()) return;
+          // The library never destroys its runtimes.
+          runtime.post([&runtime, message = status.get_error().message] {
+            runtime.log(Severity::warning, "incarnation_not_stored", "{}", message);
+          });
+        };
     options.reload_cluster_file = [absolute_path] { return read_cluster_file(absolute_path); };
   }
   auto* posted_options = new DatabaseOptions(std::move(options));
@@ -81,7 +83,7 @@ fdb_error_t open_database(Result<ClusterFile> cluster_file, std::string path,
 Task<Bytes> describe_client(DatabaseHandle& handle) {
   const Status status = handle.database->check_health();
   nlohmann::json description{{"Healthy", status.is_ok()},
-                             {"ConnectionRecord", handle.cluster_file.to_string()}};
+                             {"ConnectionRecord", handle.database->get_cluster_file().to_string()}};
   if (!status.is_ok()) description["Error"] = status.get_error().to_string();
   co_return description.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

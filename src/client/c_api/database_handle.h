@@ -9,7 +9,7 @@ namespace cirrus::c_api {
 struct DatabaseHandle : Handle {
   // Empty if the database was opened from a connection string.
   std::string cluster_file_path;
-  ClusterFile cluster_file;
+  ClusterFile cluster_file;  // As it was opened.
   // Each disabling option adds 1, and each enabling one subtracts 1. Transactions start from it.
   int snapshot_read_your_writes_disable_count = 0;
   bool reports_conflicting_keys = false;

@@ -109,7 +109,7 @@ class NetworkThread {
 
   // The rest is for the network thread only.
 
-  Runtime& get_runtime() { return runtime_; }
+  RealRuntime& get_runtime() { return runtime_; }
   const std::shared_ptr<rpc::HandshakeGate>& get_handshake_gate() const { return handshake_gate_; }
 
   template <typename Object>

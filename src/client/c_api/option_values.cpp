@@ -116,7 +116,12 @@ Status NetworkSettings::apply_to(DatabaseOptions& options) const {
                       "tls_disable_plaintext_connection is set, but no credential is");
   }
   Result<std::shared_ptr<rpc::TlsContext>> tls = rpc::TlsContext::load(std::move(source));
-  if (tls.is_ok()) options.transport.tls = *tls;
+  if (tls.is_ok()) {
+    options.transport.tls = *tls;
+  } else {
+    // The C API returns only the number of the error.
+    std::fputs(fmt::format("libfdb_c.so: {}\n", tls.get_error().message).c_str(), stderr);
+  }
   return tls.to_status();
 }
 

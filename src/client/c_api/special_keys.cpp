@@ -151,7 +151,8 @@ bool SpecialKeys::is_deleted(BytesView name) const {
 
 Task<Result<std::optional<Bytes>>> SpecialKeys::read_key(SpecialKeys keys, DatabaseHandle& database,
                                                          Transaction& transaction, Bytes key) {
-  if (key == "\xff\xff/connection_string") co_return database.cluster_file.to_string();
+  if (key == "\xff\xff/connection_string")
+    co_return database.database->get_cluster_file().to_string();
   if (key == "\xff\xff/cluster_file_path") co_return database.cluster_file_path;
   if (!key.starts_with(kTenantMapPrefix)) {
     co_return make_no_module_error(ErrorCode::special_keys_no_module_found, key);

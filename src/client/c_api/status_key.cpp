@@ -16,7 +16,7 @@ Task<Result<std::optional<Bytes>>> read_status_key(DatabaseHandle& database) {
   const bool is_available = version.is_ok();
 
   nlohmann::json coordinators = nlohmann::json::array();
-  for (const Address& address : database.cluster_file.coordinators) {
+  for (const Address& address : database.database->get_cluster_file().coordinators) {
     coordinators.push_back({{"address", address.to_string()}});
   }
   nlohmann::json status;
@@ -25,7 +25,7 @@ Task<Result<std::optional<Bytes>>> read_status_key(DatabaseHandle& database) {
       {"coordinators", {{"coordinators", coordinators}, {"quorum_reachable", is_available}}},
       {"database_status", {{"available", is_available}, {"healthy", is_available}}},
       {"messages", nlohmann::json::array()}};
-  status["cluster"] = {{"connection_string", database.cluster_file.to_string()},
+  status["cluster"] = {{"connection_string", database.database->get_cluster_file().to_string()},
                        {"database_available", is_available}};
   if (is_available) {
     status["cluster"]["latency_probe"]["transaction_start_seconds"] =

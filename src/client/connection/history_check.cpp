@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "cluster/call_set.h"
 #include "protocol/coordinator_messages.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::client {
 namespace {
@@ -28,6 +29,34 @@ bool may_predate_former_coordinators(const ClusterFile& cluster_file, const Clie
 bool was_coordinator(const Address& address, const ClientView& view) {
   return std::ranges::count(view.coordinators, address) > 0 ||
          std::ranges::count(view.former_coordinators, address) > 0;
+}
+
+Task<> add_numeric_addresses(Network& network, Address address, std::vector<Address>& addresses) {
+  const Result<std::vector<Address>> resolved =
+      co_await network.resolve_address(std::move(address));
+  if (resolved.is_ok()) std::ranges::copy(*resolved, std::back_inserter(addresses));
+}
+
+// Removes the other spellings of addresses that are or were coordinators of `view`.
+Task<> remove_coordinator_aliases(Runtime& runtime, const ClientView& view,
+                                  std::vector<Address>& addresses) {
+  std::vector<Address> numeric_coordinators;
+  std::map<Address, std::vector<Address>> numeric_addresses;
+  TaskGroup lookups(runtime.get_scheduler());
+  for (const Address& address : addresses) {
+    lookups.spawn(
+        add_numeric_addresses(runtime.get_network(), address, numeric_addresses[address]));
+  }
+  for (const auto* coordinators : {&view.coordinators, &view.former_coordinators}) {
+    for (const Address& address : *coordinators) {
+      lookups.spawn(add_numeric_addresses(runtime.get_network(), address, numeric_coordinators));
+    }
+  }
+  co_await race(lookups.join(), run_timer(kObjectionTimeout));
+  std::erase_if(addresses, [&](const Address& address) {
+    const std::vector<Address>& resolved = numeric_addresses[address];
+    return std::ranges::find_first_of(resolved, numeric_coordinators) != resolved.end();
+  });
 }
 
 bool has_coordinators_of(const Membership& membership, const ClientView& view) {
@@ -135,9 +164,14 @@ Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView
   if (!may_be_restored(view)) co_return true;
 
   std::vector<Address> unknown_addresses = cluster_file.coordinators;
-  size_t accounted_count = std::erase_if(
-      unknown_addresses, [&](const Address& address) { return was_coordinator(address, view); });
-  const size_t required_count = get_majority_size(cluster_file.coordinators.size());
+  std::erase_if(unknown_addresses,
+                [&](const Address& address) { return was_coordinator(address, view); });
+  const size_t listed_count = cluster_file.coordinators.size();
+  const size_t required_count = get_majority_size(listed_count);
+  if (listed_count - unknown_addresses.size() < required_count) {
+    co_await remove_coordinator_aliases(transport.get_runtime(), view, unknown_addresses);
+  }
+  size_t accounted_count = listed_count - unknown_addresses.size();
   if (accounted_count >= required_count) co_return true;
 
   CIRRUS_PROBE("client asks the addresses of its cluster file that a view does not name");

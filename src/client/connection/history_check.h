@@ -14,9 +14,10 @@ namespace cirrus::client {
 Status check_lineage(const ClientView& view, const ClusterFile& cluster_file);
 
 // Covers a file without an incarnation, and a fork within one. Returns whether a majority of the
-// file's addresses are or were coordinators in the history of `view`, or answer as its nodes.
-// Otherwise they may be the majority of a later history, so silence counts only if the file may be
-// older than the list of former coordinators. Also true if that history cannot be a restore.
+// file's addresses, in any spelling, are or were coordinators in the history of `view`, or answer
+// as its nodes. Otherwise they may be the majority of a later history, so silence counts only if
+// the file may be older than the list of former coordinators. Also true if that history cannot be a
+// restore.
 Task<bool> is_cluster_file_accounted(rpc::Transport& transport, const ClientView& view,
                                      const ClusterFile& cluster_file);
 

@@ -111,6 +111,18 @@ Task<> resolve_dispute(rpc::Transport& transport, const ClusterFile& cluster_fil
   }
 }
 
+// One write runs at a time, so a stalled volume blocks one thread, and no fetch.
+Task<> store_pending_ids(Runtime& runtime, std::shared_ptr<rpc::TlsContext> tls,
+                         std::optional<std::vector<uint64_t>>& pending_ids) {
+  while (pending_ids.has_value()) {
+    // A process that cannot write the file enforces the list regardless.
+    std::function<void()> append = [tls, ids = *std::exchange(pending_ids, std::nullopt)] {
+      static_cast<void>(tls->get_revocation_file().append_ids(ids));
+    };
+    co_await runtime.run_blocking_job(std::move(append));
+  }
+}
+
 }  // namespace
 
 Task<RevocationCounter> fetch_initial_revocations(rpc::Transport& transport,
@@ -133,10 +145,13 @@ Task<RevocationCounter> fetch_initial_revocations(rpc::Transport& transport,
   co_return counter;
 }
 
-Task<> follow_revocations(rpc::Transport& transport, ViewFollower& follower, rpc::TlsContext& tls,
+Task<> follow_revocations(rpc::Transport& transport, ViewFollower& follower,
                           const ClusterFile& cluster_file, RevocationCounter counter) {
   co_await resolve_dispute(transport, cluster_file, counter);
   ListRevocationsRequest request{compute_revocation_checksum({})};
+  Runtime& runtime = transport.get_runtime();
+  std::optional<std::vector<uint64_t>> pending_ids;
+  TaskGroup writer(runtime.get_scheduler());
   for (Duration interval = kFetchInterval;;) {
     const bool has_view_changed =
         co_await follower.wait_for_change(std::exchange(interval, kFetchInterval));
@@ -160,8 +175,9 @@ Task<> follow_revocations(rpc::Transport& transport, ViewFollower& follower, rpc
       // The list may be true: a connection outlasts the renewal of its server's credential.
       interval = kRetryInterval;
     }
-    // A process that cannot write the file enforces the list regardless.
-    static_cast<void>(tls.get_revocation_file().append_ids(counter.get_confirmed_ids()));
+    pending_ids = counter.get_confirmed_ids();
+    if (writer.size() == 0)
+      writer.spawn(store_pending_ids(runtime, transport.get_options().tls, pending_ids));
   }
 }
 

@@ -14,7 +14,7 @@ Task<RevocationCounter> fetch_initial_revocations(rpc::Transport& transport,
 // Fetches the cluster's revoked credentials after each view and periodically. `transport` then
 // refuses servers that present them, and `tls` records them for later processes. `counter` is the
 // result of fetch_initial_revocations(), and `cluster_file` names the current coordinators.
-Task<> follow_revocations(rpc::Transport& transport, ViewFollower& follower, rpc::TlsContext& tls,
+Task<> follow_revocations(rpc::Transport& transport, ViewFollower& follower,
                           const ClusterFile& cluster_file, RevocationCounter counter);
 
 }  // namespace cirrus::client

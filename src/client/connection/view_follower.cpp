@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "client/connection/history_check.h"
 #include "client/connection/revocation_follower.h"
+#include "runtime/combinators.h"
 
 namespace cirrus::client {
 namespace {
@@ -12,6 +13,8 @@ constexpr size_t kMaxConnectedNodesPerCheck = 3;
 constexpr size_t kMaxConnectingStreamCount = 2;
 // How long the open streams may stay silent before the follower opens another connection.
 constexpr Duration kConnectDelay = 600ms;
+// How long a view waits for the write of the cluster file that it has changed.
+constexpr Duration kFileWriteTimeout = 1s;
 
 Error make_no_view_error() {
   return {ErrorCode::unavailable, "no node has sent a current view; see `cirruskv status`"};
@@ -37,7 +40,8 @@ ViewFollower::ViewFollower(rpc::Transport& transport, ClusterFile cluster_file,
     : transport_(transport),
       runtime_(transport.get_runtime()),
       options_(options),
-      discovery_(transport, std::move(cluster_file), options.on_cluster_file_change),
+      discovery_(transport, std::move(cluster_file),
+                 [this](const ClusterFile&) { request_file_write(); }),
       connection_error_(make_no_view_error()),
       tasks_(runtime_.get_scheduler()) {
   tasks_.spawn(run_checks());
@@ -82,10 +86,10 @@ Suspension ViewFollower::back_off(uint32_t failure_count) {
 }
 
 Task<> ViewFollower::run_checks() {
-  if (const auto& tls = options_.transport.tls) {
+  if (options_.transport.tls != nullptr) {
     RevocationCounter revocations =
         co_await fetch_initial_revocations(transport_, discovery_.get_cluster_file().coordinators);
-    tasks_.spawn(follow_revocations(transport_, *this, *tls, discovery_.get_cluster_file(),
+    tasks_.spawn(follow_revocations(transport_, *this, discovery_.get_cluster_file(),
                                     std::move(revocations)));
   }
   // Checks slow down while they fail, to spare the coordinators in a long outage.
@@ -155,6 +159,8 @@ Task<bool> ViewFollower::check_view(bool is_suspected) {
   if (controller.is_ok() && !is_confirmed_) open_stream(*controller);
   if (!controller.is_ok() && !is_confirmed_) open_stream_to_former_proxy();
   if (!is_confirmed_) open_stream_to_stored_coordinator();
+  if (file_reader_.size() > 0)
+    co_await race(file_reader_.join(), run_timer(options_.stall_timeout));
   co_return co_await wait_for_confirmation(kConnectDelay);
 }
 
@@ -184,15 +190,22 @@ void ViewFollower::open_stream_to_former_proxy() {
 // After all known nodes were replaced, only the cluster file names the new ones. The file may also
 // be outdated, so its addresses are only contacts: read_views() checks their view like any other.
 void ViewFollower::open_stream_to_stored_coordinator() {
-  if (!options_.reload_cluster_file) return;
-  Result<ClusterFile> stored = options_.reload_cluster_file();
+  if (options_.reload_cluster_file && file_reader_.size() == 0) {
+    file_reader_.spawn(read_stored_coordinators());
+  }
+}
+
+Task<> ViewFollower::read_stored_coordinators() {
+  Result<ClusterFile> stored =
+      co_await runtime_.compute_blocking_result(options_.reload_cluster_file);
+  if (is_confirmed_) co_return;
   const ClusterFile& current = discovery_.get_cluster_file();
-  if (!stored.is_ok() || stored->cluster_id != current.cluster_id) return;
+  if (!stored.is_ok() || stored->cluster_id != current.cluster_id) co_return;
   std::vector<Address>& nodes = stored->coordinators;
   std::erase_if(nodes, [&](const Address& node) {
     return pending_nodes_.contains(node) || std::ranges::count(current.coordinators, node) > 0;
   });
-  if (nodes.empty()) return;
+  if (nodes.empty()) co_return;
   CIRRUS_PROBE("client contacts a coordinator of its reloaded cluster file");
   open_stream(nodes[runtime_.get_random().draw_below(nodes.size())]);
 }
@@ -245,6 +258,7 @@ Task<> ViewFollower::read_views(Address node) {
     Result<ClientView> view = co_await stream.read_next();
     Status history_status;
     if (view.is_ok()) history_status = co_await check_history(*view, is_first_view);
+    if (view.is_ok() && history_status.is_ok()) co_await store_cluster_file(*view);
     pending_nodes_.erase(node);
     // A stream from before the first view may lead to another instance.
     if (!view.is_ok() || (view_.has_value() && view->instance_id != view_->instance_id)) break;
@@ -316,16 +330,47 @@ bool ViewFollower::should_adopt(const ClientView& view) const {
          serialize(view) != serialize(*view_);
 }
 
-void ViewFollower::adopt_view(ClientView view) {
-  runtime_.log(Severity::debug, "client_view_changed", "generation {}, view {}.{}", view.generation,
-               view.id.ballot, view.id.sequence);
-  transport_.bind_to_instance(view.instance_id);
-  transport_.mask_refusals();
+void ViewFollower::update_cluster_file(const ClientView& view) {
   const std::vector<Incarnation>& incarnations = view.lineage.incarnations;
   discovery_.update_incarnation(
       {view.instance_id, view.lineage.get_id()},
       !incarnations.empty() && incarnations.back().cause != IncarnationCause::creation);
   if (is_newer_view(view, view_)) discovery_.update_coordinators(view.coordinators);
+}
+
+// A process that ends after its first commit must have recorded the incarnation of that commit.
+Task<> ViewFollower::store_cluster_file(const ClientView& view) {
+  if ((view_.has_value() && view.instance_id != view_->instance_id) || !should_adopt(view) ||
+      !check_lineage(view, discovery_.get_cluster_file()).is_ok()) {
+    co_return;
+  }
+  update_cluster_file(view);
+  const Duration timeout = file_write_deadline_ - runtime_.get_time();
+  if (file_writer_.size() > 0 && timeout > 0s)
+    co_await race(file_writer_.join(), run_timer(timeout));
+}
+
+void ViewFollower::request_file_write() {
+  is_file_outdated_ = options_.on_cluster_file_change != nullptr;
+  if (!is_file_outdated_ || file_writer_.size() > 0) return;
+  file_write_deadline_ = runtime_.get_time() + kFileWriteTimeout;
+  file_writer_.spawn(write_cluster_file());
+}
+
+Task<> ViewFollower::write_cluster_file() {
+  while (std::exchange(is_file_outdated_, false)) {
+    std::function<void()> write =
+        std::bind_front(options_.on_cluster_file_change, discovery_.get_cluster_file());
+    co_await runtime_.run_blocking_job(std::move(write));
+  }
+}
+
+void ViewFollower::adopt_view(ClientView view) {
+  runtime_.log(Severity::debug, "client_view_changed", "generation {}, view {}.{}", view.generation,
+               view.id.ballot, view.id.sequence);
+  transport_.bind_to_instance(view.instance_id);
+  transport_.mask_refusals();
+  update_cluster_file(view);
   forwarded_coordinators_.clear();
   view_ = std::move(view);
   view_changed_.notify_all();

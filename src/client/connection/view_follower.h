@@ -24,6 +24,8 @@ class ViewFollower {
   // Null until the first view arrives. The pointer is invalid after a suspension.
   const ClientView* get_view() const { return view_.has_value() ? &*view_ : nullptr; }
 
+  const ClusterFile& get_cluster_file() const { return discovery_.get_cluster_file(); }
+
   // The node that confirmed the view last, and streams the next ones.
   const Address& get_source() const { return source_; }
 
@@ -61,10 +63,16 @@ class ViewFollower {
   void open_stream(const Address& node);
   void open_stream_to_former_proxy();
   void open_stream_to_stored_coordinator();
+  Task<> read_stored_coordinators();
   Task<> read_views(Address node);
   Task<Status> check_history(ClientView view, bool is_first_view);
   bool should_adopt(const ClientView& view) const;
   void adopt_view(ClientView view);
+  void update_cluster_file(const ClientView& view);
+  // Waits a limited time for the write, unless `view` will not be adopted.
+  Task<> store_cluster_file(const ClientView& view);
+  void request_file_write();
+  Task<> write_cluster_file();
 
   rpc::Transport& transport_;
   Runtime& runtime_;
@@ -91,6 +99,11 @@ class ViewFollower {
   Condition stream_changed_;
   Condition view_changed_;
   Condition view_suspected_;
+  bool is_file_outdated_ = false;
+  Instant file_write_deadline_;
+  // Each has at most one task, so that a stalled volume blocks no further threads.
+  TaskGroup file_writer_{runtime_.get_scheduler()};
+  TaskGroup file_reader_{runtime_.get_scheduler()};
   std::map<Address, TaskGroup> streams_;
   TaskGroup tasks_;
 };

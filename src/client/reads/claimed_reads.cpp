@@ -9,6 +9,9 @@ namespace {
 // A request waits at the last shard of its range, and does not notice new rows in the others.
 constexpr Duration kMaxMultiShardWait = 1s;
 constexpr Duration kHeartbeatTimeout = 3 * kClaimHeartbeatInterval;
+// Fewer keys are read in parallel, with one point read each.
+constexpr size_t kMinPagedKeyCount = 5;
+constexpr uint32_t kClaimedPageBytes = 1 * kMebibyte;
 
 // All clients ask the replicas in one order, so that one node knows all claims of a shard.
 Task<Result<ClaimResult>> claim_at_replicas(Attempt& attempt, const ReplicaSet& replica_set,
@@ -141,6 +144,31 @@ Task<Result<KeyValueList>> read_keys(Attempt& attempt, const std::vector<Bytes>&
   co_return rows;
 }
 
+// Each point read counts against a quota, whereas a page of a range read counts once. A page has
+// the rows of other consumers too, so it is limited to twice the keys that remain.
+Task<Result<KeyValueList>> read_keys_in_pages(Attempt& attempt, std::span<const Bytes> keys,
+                                              bool is_reverse) {
+  KeyValueList rows;
+  while (!keys.empty()) {
+    const auto [lowest, highest] = std::minmax(keys.front(), keys.back());
+    KeyRange range{lowest, get_key_after(highest)};
+    const RangeOptions options{.row_limit = static_cast<uint32_t>(2 * keys.size()),
+                               .byte_limit = kClaimedPageBytes,
+                               .is_reverse = is_reverse,
+                               .isolation = Isolation::snapshot};
+    const Result<RangeResult> page = co_await read_range(attempt, std::move(range), options, {});
+    CIRRUS_CO_RETURN_IF_ERROR(page);
+    for (const KeyValueView& row : page->rows) {
+      for (; !keys.empty() && (is_reverse ? keys.front() >= row.key : keys.front() <= row.key);
+           keys = keys.subspan(1)) {
+        if (keys.front() == row.key) rows.push_back(row);
+      }
+    }
+    if (!page->has_more) break;
+  }
+  co_return rows;
+}
+
 // Claims rows of `unscanned`, and waits for some if the attempt has nothing else to do.
 Task<Status> claim_or_wait(Attempt& attempt, KeyRange& unscanned, RangeOptions limits,
                            bool should_wait) {
@@ -206,7 +234,14 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
   const std::vector<Bytes> keys = select_claimed_keys(claims, scanned, options, writes);
   const bool has_more =
       scanned != range || (options.row_limit != 0 && keys.size() == options.row_limit);
-  Result<KeyValueList> rows = co_await read_keys(attempt, keys, writes);
+  const auto has_own_write = [&](const Bytes& key) {
+    return writes != nullptr && writes->intersects(key, get_key_after(key));
+  };
+  Task<Result<KeyValueList>> read =
+      keys.size() >= kMinPagedKeyCount && std::ranges::none_of(keys, has_own_write)
+          ? read_keys_in_pages(attempt, keys, options.is_reverse)
+          : read_keys(attempt, keys, writes);
+  Result<KeyValueList> rows = co_await std::move(read);
   CIRRUS_CO_RETURN_IF_ERROR(rows);
   if (!rows->empty()) co_return RangeResult{*std::move(rows), has_more};
   if (has_claims_in_range && !has_more && keys.empty() &&

@@ -32,7 +32,7 @@ class ReadAdmission {
 
     bool is_granted() const { return !is_linked(); }
     // Also ends with the destruction of the permit.
-    Suspension wait_for_grant() { return changed_.wait(); }
+    Suspension wait_for_grant(Duration timeout = kNoTimeout) { return changed_.wait(timeout); }
     void force_grant();
 
    private:

@@ -36,16 +36,19 @@ void Replica::record_reply(Instant send_time, Instant now) {
   reply_time_ = now;
   answered_send_time_ = send_time;
   failures_ = {};
+  has_failed_since_reply_ = false;
   unserved_share_ -= unserved_share_ / kLatencySmoothing;
 }
 
 void Replica::record_failure(Instant now) {
   failures_.record_failure(kAvoidance, now);
+  has_failed_since_reply_ = true;
   record_unserved_request(now);
 }
 
 void Replica::record_refusal(Instant now) {
   refusal_time_ = now;
+  has_failed_since_reply_ = false;
   record_unserved_request(now);
 }
 

@@ -34,6 +34,7 @@ class Replica {
   // failures.
   void record_failure(Instant now);
   bool is_avoided(Instant now) const { return failures_.is_avoided(now); }
+  bool has_failed_since_reply() const { return has_failed_since_reply_; }
 
   // A refusal does not make the replica the last choice: in an overload all replicas refuse, and a
   // key that left its replica would miss the cache.
@@ -72,6 +73,7 @@ class Replica {
   Instant reply_time_;
   Instant answered_send_time_;
   PeerFailures failures_;
+  bool has_failed_since_reply_ = false;
   // Of the requests that failed, were refused or were overtaken. A moving average.
   double unserved_share_ = 0;
   Instant unserved_time_ = Instant::min();

@@ -67,7 +67,7 @@ Task<Result<std::vector<SequenceNumber>>> ListingCheck::find_suspect_manifests(
   }
   if (!is_final) co_return suspects;
   expected_hashes_.erase(expected_hashes_.lower_bound(begin), expected_hashes_.lower_bound(end));
-  if (suspects.empty() && context_.check_ownership().is_ok()) {
+  if (suspects.empty() && context_.has_written_manifest && context_.check_ownership().is_ok()) {
     // Without the marker, the next round reads the manifests again.
     static_cast<void>(co_await repository_.create_object(marker_name, {}));
   }

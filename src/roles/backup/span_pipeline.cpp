@@ -15,8 +15,8 @@ static_assert(kMaxSpanCount < kMaxNameLead);
 constexpr Version kMaxSpanLength = 10 * kVersionsPerSecond;
 // A lagging backup chooses the length of its spans for this many objects from each task.
 constexpr size_t kObjectsPerTask = 8;
-// A task then reports its progress, and another one continues.
-constexpr Duration kMaxReadDuration = 10s;
+// After this many manifest intervals a task reports its progress, and another one continues.
+constexpr int kReadIntervalCount = 10;
 
 // One task reads a log group once for all its streams.
 std::vector<std::vector<StreamAssignment>> group_streams(std::vector<StreamAssignment> streams,
@@ -132,7 +132,8 @@ Task<Result<bool>> SpanPipeline::start_span(Span& previous) {
   for (std::vector<StreamAssignment>& streams :
        group_streams(translator.list_assignments(), get_view().state, begin_version)) {
     requests.push_back({task_context, begin_version, end_version, previous.history,
-                        get_view().get_generation().id, std::move(streams), kMaxReadDuration});
+                        get_view().get_generation().id, std::move(streams),
+                        kReadIntervalCount * context_.options.manifest_interval});
   }
   tasks_per_span_ = std::max<size_t>(requests.size(), 1);
   tasks_.spawn(copy_span(spans_.emplace_back(previous), std::move(requests)));

@@ -54,14 +54,27 @@ bool is_empty(const ConfigureRequest& request) {
   return request == ConfigureRequest{.configuration_version = request.configuration_version};
 }
 
+void apply_backup_change(const BackupChange& change, ClusterConfiguration& configuration) {
+  constexpr size_t kMaxStoppedBackupCount = 8;
+  std::vector<StoppedBackup>& stopped = configuration.stopped_backups;
+  if (const auto previous = std::exchange(configuration.backup, change.configuration)) {
+    stopped.push_back({previous->destination.store_id, previous->retention});
+  }
+  if (change.configuration.has_value()) {
+    std::erase_if(stopped, [&](const StoppedBackup& backup) {
+      return backup.store_id == change.configuration->destination.store_id;
+    });
+  }
+  if (stopped.size() > kMaxStoppedBackupCount) stopped.erase(stopped.begin());
+}
+
 void set_requested_fields(const ConfigureRequest& request, ClusterConfiguration& configuration) {
   for (const CountSetting& setting : kCountSettings) {
     if (const auto& count = request.*setting.requested) configuration.*setting.configured = *count;
   }
   if (request.maintenance.has_value()) configuration.maintenance = *request.maintenance;
   configuration.min_version = std::max(configuration.min_version, request.min_version);
-  if (request.backup_change.has_value())
-    configuration.backup = request.backup_change->configuration;
+  if (request.backup_change.has_value()) apply_backup_change(*request.backup_change, configuration);
   for (const NodeId node : request.nodes_to_undrain) std::erase(configuration.drained_nodes, node);
   mark_nodes_drained(request.nodes_to_drain, configuration);
   for (const DrainTarget& target : request.targets_to_undrain) {

@@ -87,6 +87,7 @@ Task<Result<BackupStatus>> BackupService::handle_get_status(BackupStatusRequest 
   });
   redact_secrets(status.configuration);
   status.lineage = state.history.lineage;
+  status.stopped_backups = state.configuration.stopped_backups;
   if (!status.configuration.has_value()) co_return status;
   Result<BackupProgress> progress = co_await context_.transport.call(
       {context_.node.address, kBackupService}, BackupProgressRequest{});

@@ -11,18 +11,19 @@
 namespace cirrus::rpc {
 
 void RevocationFile::load_ids(const std::string& cluster_file_path) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(file_mutex_);
   std::error_code error;
   path_ = std::filesystem::absolute(cluster_file_path + ".revoked", error);
   read_file();
 }
 
 Status RevocationFile::append_ids(const std::vector<CredentialId>& ids) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock file_lock(file_mutex_);
   if (path_.empty()) return {};
   read_file();
   std::string text;
   for (const CredentialId id : ids) {
+    const std::scoped_lock lock(mutex_);
     if (ids_.insert(id).second) text += fmt::format("{:016x}\n", id);
   }
   if (text.empty()) return {};
@@ -55,13 +56,18 @@ Status RevocationFile::take_read_failure() {
 
 void RevocationFile::read_file() {
   std::ifstream file(path_);
+  std::set<CredentialId> ids;
   for (std::string word; file >> word;) {
-    if (const std::optional<CredentialId> id = parse_credential_id(word)) ids_.insert(*id);
+    if (const std::optional<CredentialId> id = parse_credential_id(word)) ids.insert(*id);
   }
-  read_status_ = {};
-  if (file.is_open() ? !file.bad() : errno == ENOENT) return;
-  read_status_ = make_error(ErrorCode::io_error, "cannot read the revoked credentials in {}: {}",
-                            path_, describe_errno());
+  Status status;
+  if (file.is_open() ? file.bad() : errno != ENOENT) {
+    status = make_error(ErrorCode::io_error, "cannot read the revoked credentials in {}: {}", path_,
+                        describe_errno());
+  }
+  const std::scoped_lock lock(mutex_);
+  ids_.merge(ids);
+  read_status_ = std::move(status);
 }
 
 }  // namespace cirrus::rpc

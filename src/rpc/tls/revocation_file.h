@@ -31,8 +31,9 @@ class RevocationFile {
  private:
   void read_file();
 
-  mutable std::mutex mutex_;
+  std::mutex file_mutex_;  // Only the blocking members take it.
   std::string path_;
+  mutable std::mutex mutex_;  // Of the following members. No file is accessed under it.
   std::set<CredentialId> ids_;
   Status read_status_;
   bool is_failure_reported_ = false;

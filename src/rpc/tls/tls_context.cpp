@@ -19,29 +19,12 @@ namespace {
 
 constexpr size_t kMaxPemBytes = 1 * kMebibyte;
 
-struct PemTexts {
-  std::string certificate;
-  std::string key;
-  std::string authority;
-};
-
 Error make_credential_error(const PemSource& source, std::string_view cause) {
   return make_error(ErrorCode::invalid_credential, "credential {}: {}",
                     source.path.empty() ? "given as bytes" : source.path, cause);
 }
 
 // A file that holds all three is read once, so that a replacement cannot fall between two reads.
-Result<PemTexts> read_texts(const CredentialSource& source) {
-  const Result<std::string> certificate = read_pem(source.certificate);
-  CIRRUS_RETURN_IF_ERROR(certificate);
-  const Result<std::string> key = source.key.is_empty() ? certificate : read_pem(source.key);
-  CIRRUS_RETURN_IF_ERROR(key);
-  const Result<std::string> authority =
-      source.authority.is_empty() ? certificate : read_pem(source.authority);
-  CIRRUS_RETURN_IF_ERROR(authority);
-  return PemTexts{*certificate, *key, *authority};
-}
-
 Owned<SSL_CTX> make_openssl_context() {
   Owned<SSL_CTX> context(SSL_CTX_new_ex(get_tls_library_context(), nullptr, TLS_method()));
   CIRRUS_ASSERT(context != nullptr, "{}", take_openssl_error());
@@ -173,6 +156,17 @@ Result<std::string> read_pem(const PemSource& source) {
   return content;
 }
 
+Result<PemTexts> read_texts(const CredentialSource& source) {
+  const Result<std::string> certificate = read_pem(source.certificate);
+  CIRRUS_RETURN_IF_ERROR(certificate);
+  const Result<std::string> key = source.key.is_empty() ? certificate : read_pem(source.key);
+  CIRRUS_RETURN_IF_ERROR(key);
+  const Result<std::string> authority =
+      source.authority.is_empty() ? certificate : read_pem(source.authority);
+  CIRRUS_RETURN_IF_ERROR(authority);
+  return PemTexts{*certificate, *key, *authority};
+}
+
 Result<Credential> read_credential(const PemSource& source) {
   const Result<std::string> pem = read_pem(source);
   CIRRUS_RETURN_IF_ERROR(pem);
@@ -196,8 +190,8 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(CredentialSource source) {
   return context;
 }
 
-Result<bool> TlsContext::reload(const HashSet<CredentialId>& revoked_ids) {
-  const Result<PemTexts> texts = read_texts(source_);
+Result<bool> TlsContext::apply_texts(const Result<PemTexts>& texts,
+                                     const HashSet<CredentialId>& revoked_ids) {
   const uint64_t checksum =
       compute_checksum(texts.is_ok() ? texts->certificate + texts->key + texts->authority
                                      : texts.get_error().message);

@@ -30,16 +30,29 @@ struct CredentialSource {
   std::string password;  // Of an encrypted key.
 };
 
+struct PemTexts {
+  std::string certificate;
+  std::string key;
+  std::string authority;
+};
+
+// Blocking. Fails with invalid_credential.
+Result<PemTexts> read_texts(const CredentialSource& source);
+
 // The credential that a process presents, and the authorities that it trusts. Thread-safe.
 class TlsContext {
  public:
   // Fails with invalid_credential.
   static Result<std::shared_ptr<TlsContext>> load(CredentialSource source);
 
-  // Reads the files again, and returns whether they have changed. New connections then use the new
-  // content. After an error the previous content stays in use; one content fails only once,
+  // Takes the result of read_texts(), and returns whether it has changed. New connections then use
+  // the new content. After an error the previous content stays in use; one content fails only once,
   // unless it is not valid yet.
-  Result<bool> reload(const HashSet<CredentialId>& revoked_ids = {});
+  Result<bool> apply_texts(const Result<PemTexts>& texts,
+                           const HashSet<CredentialId>& revoked_ids = {});
+  // Blocking.
+  Result<bool> reload() { return apply_texts(read_texts(source_)); }
+  const CredentialSource& get_source() const { return source_; }
 
   // Whether `revoked_ids` or the revocation file has an id of `credential`.
   bool is_revoked(const Credential& credential, const HashSet<CredentialId>& revoked_ids) const;

@@ -172,6 +172,20 @@ Task<> RealRuntime::run_in_worker(std::function<void()> job) {
   co_await completion;
 }
 
+Task<> RealRuntime::run_blocking_job(std::function<void()> job) {
+  constexpr Duration kThreadLimitRetryInterval = 1s;
+  const Future<bool> completion;
+  const std::function<void()> reporting_job = [job = std::move(job), completion,
+                                               mailbox = poller_->get_mailbox()] {
+    job();
+    mailbox->post([completion] { completion.set_value(true); });
+  };
+  while (!blocking_threads_.submit_job(reporting_job).is_ok()) {
+    co_await sleep_for(kThreadLimitRetryInterval);
+  }
+  co_await completion;
+}
+
 void RealRuntime::post(std::function<void()> function) {
   poller_->get_mailbox()->post(std::move(function));
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "runtime/combinators.h"
+#include "runtime/real/blocking_job_pool.h"
 #include "runtime/runtime.h"
 
 namespace cirrus {
@@ -61,6 +62,7 @@ class RealRuntime final : public Runtime {
   Result<std::shared_ptr<ObjectStore>> open_object_store(
       const ObjectStoreLocation& location) override;
   Task<> run_in_worker(std::function<void()> job) override;
+  Task<> run_blocking_job(std::function<void()> job) override;
   Duration get_suspended_time() const override;
   ProcessUsage get_usage() const override;
   Duration time_reference_work() override;
@@ -77,6 +79,7 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<EventSpool> spool_;  // Null without a data directory.
   std::unique_ptr<WorkerPool> workers_;
+  BlockingJobPool blocking_threads_;
   ObjectStoreFactory object_store_factory_ = nullptr;
   bool is_running_ = false;
 };

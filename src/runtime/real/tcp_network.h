@@ -12,6 +12,9 @@ class TcpNetwork final : public Network {
   TcpNetwork(Scheduler& scheduler, EventPoller& poller);
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address) override;
+  Task<Result<std::vector<Address>>> resolve_address(Address address) override {
+    return resolver_.resolve_address(std::move(address));
+  }
   Task<> wait_for_address_change(Address address, Address resolved_address) override {
     return resolver_.wait_for_address_change(std::move(address), std::move(resolved_address));
   }

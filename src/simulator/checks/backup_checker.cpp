@@ -104,6 +104,7 @@ Task<> BackupChecker::inject_store_faults() {
     faults.error_probability = random_.draw_fraction() / 5;
     faults.error_code = random_.draw_boolean(0.7) ? ErrorCode::unavailable : ErrorCode::io_error;
     faults.is_unresponsive = random_.draw_boolean(0.3);
+    if (random_.draw_boolean(0.3)) faults.bytes_per_second = 1 << random_.draw_between(12, 20);
     co_await sleep_for(random_.draw_duration(0s, 8s));
     faults = {};
   }

@@ -58,6 +58,11 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
     job();
   }
 
+  Task<> run_blocking_job(std::function<void()> job) override {
+    if (process_.file_stall_duration_ > 0s) co_await sleep_for(process_.file_stall_duration_);
+    job();
+  }
+
   Duration get_suspended_time() const override { return process_.suspended_time_; }
 
   ProcessUsage get_usage() const override {
@@ -79,6 +84,10 @@ class Process::SimulatedRuntime final : public Runtime, private Network {
     auto connection = co_await process_.world_.get_network().connect(process_, resolution->front());
     if (connection.is_ok()) (*connection)->resolved_address = resolution->front();
     co_return connection;
+  }
+
+  Task<Result<std::vector<Address>>> resolve_address(Address address) override {
+    return resolver_.resolve_address(std::move(address));
   }
 
   Task<> wait_for_address_change(Address address, Address resolved_address) override {

@@ -90,6 +90,9 @@ class Process {
   // From now on the clock gains this many microseconds a second; it may be negative.
   void set_clock_drift(int64_t parts_per_million);
   void advance_clock(Duration jump);
+  // Delays each later access to a file outside the data directory.
+  void set_file_stall_duration(Duration duration) { file_stall_duration_ = duration; }
+
   void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
   // Invalidates the anchor of the boot clock as a reboot does, but the process continues.
   void advance_boot_count() { ++boot_count_; }
@@ -163,6 +166,7 @@ class Process {
   Duration clock_origin_time_{};
   int64_t clock_drift_parts_per_million_ = 0;
   Duration suspended_time_{};
+  Duration file_stall_duration_{};
   Duration wall_clock_error_{};
   uint64_t boot_count_ = 1;
   Duration boot_time_{};  // The world time at which the boot clock read 0.

@@ -85,6 +85,18 @@ TEST_F(BackupCommands, AStopEndsTheWindowAndKeepsTheRetention) {
   EXPECT_EQ(get_status().progress.windows.size(), 2);
 }
 
+TEST_F(BackupCommands, AStopKeepsARetentionThatNoManifestHas) {
+  start_backup(10s);
+  get_store().get_faults().capacity_bytes = 0;
+  run_for(2s);
+  ASSERT_EQ(try_start(store, 90 * 24h), "ok");
+  ASSERT_EQ(describe(cluster->run(make_client().stop_backup())), "ok");
+  run_for(2s);
+  get_store().get_faults() = {};
+  ASSERT_EQ(try_start(store), "ok");
+  EXPECT_EQ(get_status().configuration.value().retention, 90 * 24h);
+}
+
 TEST_F(BackupCommands, ARaisedRetentionWithdrawsTheAnnouncedDeletion) {
   start_backup(1s);
   const Version version = get_status().progress.windows.front().earliest_version;

@@ -233,6 +233,16 @@ TEST_F(LongBackupChain, TheLossOfManyManifestsEndsTheWindowWithinOneRoundOfListi
   check_listed_windows(2);
 }
 
+TEST_F(LongBackupChain, ThePlanOfARestoreReadsOverAHundredManifestsASecond) {
+  const backup::Repository repository =
+      *cluster->run(backup::Repository::open_existing(get_database().get_runtime(), store));
+  get_store().get_faults() = {.min_latency = 100ms, .max_latency = 100ms};
+  const auto start_time = cluster->get_world().get_time();
+  const backup::RestorePlan plan = *cluster->run(plan_restore(repository, {}));
+  ASSERT_TRUE(cluster->run(read_catalog(repository, plan)).is_ok());
+  EXPECT_LT(cluster->get_world().get_time() - start_time, 10ms * std::ssize(manifests));
+}
+
 TEST_F(LongBackupChain, ANewManagerReadsOnlyTheManifestsWithoutAMarker) {
   // The reads reach this manifest last, so the window shows whether the listings read it.
   get_objects().at(backup::make_manifest_name(50)).pop_back();

@@ -99,8 +99,22 @@ TEST_F(BackupOwnership, AStartRefusesTheUrlOfAWriterThatStillRuns) {
   check_latest_state();
 }
 
+TEST_F(BackupOwnership, TheSilenceOfAFullStorePermitsNoTakeover) {
+  run_for(5s);
+  restore_snapshots(1001);
+  get_store().get_faults().capacity_bytes = get_store().count_stored_bytes();
+  EXPECT_EQ(describe(try_start(store)), "disk_full");
+  get_store().get_faults() = {};
+  run_for(30s);
+  EXPECT_TRUE(get_status().progress.is_suspended);
+  ASSERT_EQ(describe(try_start(store)), "ok");
+  check_latest_state();
+}
+
 TEST_F(BackupOwnership, ACopyWithoutAMarkLeavesTheChainToTheOriginal) {
   start_backup();
+  // A chain that ends at the version of the snapshots belongs to the copy as well.
+  run_for(2s);
   std::vector<std::map<std::string, Bytes>> stores_of_original;
   for (int second = 0; second < 60; ++second, run_for(1s)) {
     stores_of_original.push_back(get_store().get_objects());

@@ -104,6 +104,26 @@ TEST_F(BackupWithWrongClocks, TimesOnBothSidesOfLastingStepsAreRestorable) {
   EXPECT_EQ(get_status().progress.windows.size(), 1);
 }
 
+// The last setting has not reached the earlier times yet, so it counts for them too.
+TEST_F(BackupWithWrongClocks, OnlyTimesOfTheLastSettingAreRestorableAfterALastingBackwardStep) {
+  start_cluster();
+  start_backup();
+  std::vector<Moment> moments{record_moment()};
+  for (const Duration error : {24h, -24h}) {
+    set_wall_clock_errors(error);
+    run_for(3s);
+    EXPECT_EQ(restore_moment(record_moment()), "not_restorable");
+    run_for(kAcceptanceDelay);
+    moments.push_back(record_moment());
+  }
+  for (const Moment& moment : moments) {
+    EXPECT_EQ(restore_moment(moment), &moment == &moments.back() ? "ok" : "not_restorable");
+    EXPECT_EQ(check_restore(moment.max_version), "ok");
+  }
+  EXPECT_LT(get_status().progress.lag, 3s);
+  EXPECT_EQ(get_status().progress.windows.size(), 1);
+}
+
 TEST_F(BackupWithWrongClocks, ATimeAfterABackwardStepSelectsNoEarlierSetting) {
   start_cluster();
   start_backup();

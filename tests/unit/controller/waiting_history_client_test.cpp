@@ -36,6 +36,21 @@ class ClientWithClusterFile : public SingleHistory {
   int file_change_count = 0;
 };
 
+TEST_F(ClientWithClusterFile, RestoredNodeKeepsTheLaterIncarnationUntilACommand) {
+  take_snapshots(cluster->get_nodes());
+  ASSERT_TRUE(force_change(coordinators).is_ok());
+  get_world().run_for(10s);
+  const ClusterFile& node_file = cluster->get_node_cluster_file(*coordinators.front());
+  const ClusterIncarnation later = node_file.incarnation;
+  restore_snapshots();
+  ASSERT_NE(get_incarnation_id(*coordinators.front()), later.incarnation_id);
+  EXPECT_EQ(node_file.incarnation, later);
+
+  ASSERT_TRUE(force_change(coordinators).is_ok());
+  get_world().run_for(10s);
+  EXPECT_EQ(node_file.incarnation.incarnation_id, get_incarnation_id(*coordinators.front()));
+}
+
 using OutdatedClientView = ClusterFixture;
 
 // The coordinators change between a client's receipt of a view and its check of that view.

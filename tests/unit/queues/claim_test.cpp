@@ -100,6 +100,29 @@ class Claims : public TransactionFixture {
   int client_count_ = 0;
 };
 
+TEST_F(Claims, ALargeClaimSkipsTheRowsOfOthersAndCountsAsFewReads) {
+  push_items("abcdefghij");
+  ASSERT_EQ(run_to_outcome(database_.set_tenant_quota("default", {.reads_per_second = 100})), "ok");
+  for (const bool is_reverse : {false, true}) {
+    Transaction first(database_);
+    Transaction other(database_);
+    ASSERT_EQ(read(first, 3), "abc");
+    ASSERT_EQ(read(other, 2), "de");
+    first.reset();
+    world_.run_for(10ms);
+    Transaction consumer(database_);
+    EXPECT_EQ(read(consumer, 7, is_reverse), is_reverse ? "jihgfcb" : "abcfghi");
+    consumer.reset();
+    other.reset();
+    world_.run_for(2s);
+  }
+  push_numbered_items(0, 2000);
+  Transaction consumer(database_);
+  const Future<Result<Bytes>> items = start_task(read_items(consumer, 1000));
+  ASSERT_EQ(wait_for_outcome(items, 1s), "ok");
+  EXPECT_EQ(items.get_value()->size(), 1000 * 6);
+}
+
 TEST_F(Claims, ConsumersGetDifferentRowsAndAllCommit) {
   push_items("abcde");
   Transaction third(database_);

@@ -65,6 +65,12 @@ class TenantMap : public TransactionFixture {
   }
 };
 
+TEST(TenantName, MustNotBeEmpty) {
+  SimulatedCluster cluster(1);
+  const Status status = cluster.run(cluster.get_database().create_tenant(""));
+  EXPECT_TRUE(status.has_error(ErrorCode::invalid_tenant_name));
+}
+
 TEST_F(TenantMap, ReadsReturnTheStateAtTheReadVersion) {
   ASSERT_EQ(run_to_outcome(database_.create_tenant("b")), "ok");
   ASSERT_EQ(run_to_outcome(transaction_.get("key")), "ok");

@@ -1,0 +1,56 @@
+"""A restored node overwrites the `.incarnation` file that it shares with a client.
+
+Trigger: the client uses a node's cluster file, as with the default path on a server. Snapshots,
+`force-coordinators`, a commit that the client reads, and then all data directories return to the
+snapshots without marks. With CONTROL=1 the client has its own copy of the cluster file.
+"""
+
+import shutil
+import subprocess
+import sys
+import time
+
+from harness import Cluster, Outcome, run_scenario
+from support_operator_fleet import IS_CONTROL, Fleet
+
+NODE_INDEXES = range(3)
+CLIENT_SOURCE = """
+import sys
+import fdb
+
+fdb.api_version(730)
+database = fdb.open(sys.argv[1])
+database.options.set_transaction_timeout(20_000)
+try:
+    print(database[b"marker"].decode())
+except fdb.FDBError as error:
+    print(f"error {error.code}")
+"""
+
+
+def run_test(cluster: Cluster) -> Outcome:
+    fleet = Fleet(cluster)
+    for index in NODE_INDEXES:
+        fleet.add_node(index, f"zone-{index}")
+    cluster.create_database()
+    cluster.try_statements("set marker old").check_returncode()
+    snapshots = cluster.take_snapshots(NODE_INDEXES)
+    addresses = map(cluster.get_address, NODE_INDEXES)
+    cluster.run_command("force-coordinators", "--accept-data-loss", *addresses)
+    cluster.try_statements("set marker new").check_returncode()
+
+    path = fleet.get_cluster_file(0)
+    if IS_CONTROL:
+        path = shutil.copy(path, cluster.directory / "client.cluster")
+    command = [sys.executable, "-c", CLIENT_SOURCE, path]
+    first = subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
+    cluster.wipe_nodes(NODE_INDEXES)
+    cluster.restore_snapshots(snapshots)
+    fleet.start_nodes(NODE_INDEXES)
+    time.sleep(8)
+    second = subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
+    values = [first.stdout.strip(), second.stdout.strip()]
+    return Outcome(values[1] != "old", f"two client processes read {values}")
+
+
+run_scenario(run_test, memory_mib=512)
