@@ -10,7 +10,10 @@
 | `feed_copies_exceed_memory`, `feed_copies_cause_recovery` | Feed rows did not count as mutations, and each took several allocations. | They count towards the 400,000, and share one key buffer. | `FeedRetention.ChangesCountTowardsTheMutationLimit` |
 | `feed_rows_of_expiry_overfill_disk` | Clears skipped every check of growth, but added feed rows. | A full team has a budget for them. Beyond it, the feed is trimmed through the change in the same version. | `FullTeam.FeedIsTrimmedThroughTheClearsThatExceedItsBudget` |
 | `blind_backlog_starves_readers` | Blind writes held the tenant's one queue above the delay at which commits with reads are shed. | The two kinds wait separately, and share the tenant's turns by bytes. | `QueuePolicyTest.CommitWithReadsPassesItsTenantsBacklogOfBlindWrites` |
-| `restarted_member_lags_during_bulk_load` | The load ran at the speed at which the member replayed it. | `CatchUpDetector` finds such a member, and heavy writers get half of their earlier rate. | `CatchUpDetectorTest.*` |
+| `restarted_member_lags_during_bulk_load` | The load ran at the speed at which the member replayed it. | `CatchUpDetector` finds such a member, and the writers share half of the earlier rate. | `CatchUpDetectorTest.*` |
+
+A model that tested the fix found `catching_up_member_stalls_light_tenant`: all tenants' refunds waited in one line, so a light tenant stalled for 7 s behind commits of 8 MB. Each tenant now has its own.
+It also found `dead_team_takes_large_commits`: the wait ended after 1 s whatever the size, so a dead team took 35 MB/s in commits of 9 MB. The wait now grows with the charge.
 
 ## Options not taken
 

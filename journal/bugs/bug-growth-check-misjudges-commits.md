@@ -24,6 +24,12 @@ receiving an item sets a key. Such a move now commits at a bounded rate.
 - To pace overwrites with feed rows, instead of refusing them, hides the quota from the application, whose commits would take seconds.
 - Shadow conflict keys would let in-place updates of a hot key run without conflicts. Priority was enough against starvation: 331 commits/s from 100 threads, the slowest in 0.7 s.
 
-**Cost.** During an upgrade, such commits get `server_overloaded` while the proxy has 0.5.0 and no member of the team does.
+**Bugs of the first fix,** found by a model that tested it:
+
+| Script | Cause | Fix |
+|---|---|---|
+| `conflict_above_quota_is_reported_as_quota_error` | At the fresh version, the loser of a race for an item looked like an insert. | A commit with reads is measured at its read version, and again at a fresh one if it grows. |
+| `upgrade_blocks_overwrites_above_quota` | Storage nodes of 0.4.0 lack the new request. | `read_row_sizes` then reads the rows. Delete that once 0.4.0 no longer upgrades one node at a time. |
+| `neighbor_takes_budget_of_full_team` | All tenants, moves and feeds shared one bucket. | Moves and feeds have their own, and light tenants a separate share. |
 
 **Tests.** `GrowthBound.*` compares the bound with the real growth of 40,000 random commits. `OverQuota.*` and `FullTeam.TakesAMovedRowButNoOverwrite` cover the rest.

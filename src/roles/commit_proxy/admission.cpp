@@ -126,7 +126,8 @@ void Admission::record_commit(const CommitRequest& request, const RequestSummary
   }
   if (const TeamId team = find_full_team_of_move(request.tenant, summary); team != kNoTeam) {
     CIRRUS_PROBE("a commit moves rows on a full team");
-    budgets_.full_teams.charge_bytes(team, grant_.version, request.mutations.get_byte_size());
+    budgets_.moved_rows.charge_write(
+        {team, request.tenant, grant_.version, request.mutations.get_byte_size()});
   }
 }
 
@@ -252,7 +253,8 @@ TeamId Admission::find_full_team_of_move(TenantId tenant, const RequestSummary& 
 Status Admission::check_teams(const CommitRequest& request, const RequestSummary& summary,
                               const TenantInfo& tenant) const {
   const TeamId move_team = find_full_team_of_move(tenant.id, summary);
-  if (move_team != kNoTeam && !budgets_.full_teams.can_move_rows(move_team, grant_.version)) {
+  if (move_team != kNoTeam && !budgets_.moved_rows.can_admit({move_team, tenant.id, grant_.version,
+                                                              request.mutations.get_byte_size()})) {
     return make_error(ErrorCode::server_overloaded,
                       "storage team {} is almost full, and takes moved rows only slowly",
                       move_team);

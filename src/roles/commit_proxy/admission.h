@@ -12,10 +12,12 @@ namespace cirrus::commit_proxy {
 
 // The growth that one proxy admits where the cluster refuses most of it.
 struct GrowthBudgets {
-  explicit GrowthBudgets(size_t proxy_count) : paused_logs(proxy_count), full_teams(proxy_count) {}
+  explicit GrowthBudgets(size_t proxy_count)
+      : paused_logs(proxy_count), moved_rows(proxy_count), feed_rows(proxy_count) {}
 
   PausedGrowthBudget paused_logs;
-  FullTeamBudget full_teams;
+  FullTeamBudget moved_rows;
+  FullTeamBudget feed_rows;
   QuotaTolerance quotas;
 };
 
@@ -41,9 +43,7 @@ class Admission {
   void record_commit(const CommitRequest& request, const RequestSummary& summary);
 
   // Null if no team refuses growth.
-  FullTeamBudget* find_full_team_budget() {
-    return has_full_team_ ? &budgets_.full_teams : nullptr;
-  }
+  FullTeamBudget* find_feed_budget() { return has_full_team_ ? &budgets_.feed_rows : nullptr; }
 
  private:
   Status reserve_logged_bytes(const CommitRequest& request, const FeedGrowth& feed_growth);

@@ -83,8 +83,7 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
       } else {
         record.add_transaction(shards, request.tenant, request.mutations);
       }
-      feeds.add_changes(request.tenant, index, request.mutations,
-                        admission.find_full_team_budget());
+      feeds.add_changes(request.tenant, index, request.mutations, admission.find_feed_budget());
       Writer(outcomes).write_fixed(OutcomeEntry{request.id.client, request.id.sequence, index});
       decision.answers.push_back({id, CommitReply{version, index}});
       ++decision.accepted_count;

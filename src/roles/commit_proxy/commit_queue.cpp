@@ -131,31 +131,34 @@ Task<> CommitQueue::refund_when_applied(Policy& policy, std::vector<TeamId> team
   const Instant commit_time = get_time();
   // Asking storage takes messages, which mixed traffic on a healthy team does not need.
   bool should_ask_storage = false;
+  size_t max_work_bytes = 0;
   for (const Charge& charge : charges) {
     credits.record_commit(charge, commit_time);
+    max_work_bytes = std::max(max_work_bytes, charge.work_bytes);
     should_ask_storage |= credits.should_measure_lag(charge.tenant, commit_time);
   }
-  co_await progress_.wait_until_applied(teams, version, should_ask_storage);
+  co_await progress_.wait_until_applied(teams, version, max_work_bytes, should_ask_storage);
 
   const Instant application_time = get_time();
-  std::multimap<std::pair<Instant, Instant>, Charge> refunds;
   for (const Charge& charge : charges) {
-    const Instant team_time = progress_.schedule_refund(
-        teams, charge.work_bytes, credits.should_measure_lag(charge.tenant, commit_time));
+    const Instant team_time = progress_.schedule_refund(teams, charge.tenant, charge.work_bytes);
     const Duration pause = credits.record_application(charge, commit_time, application_time);
-    refunds.emplace(std::pair(team_time, application_time + pause), charge);
+    tasks_.spawn(refund_after_pause(policy, teams, charge, team_time, application_time + pause));
   }
-  for (const auto& [times, charge] : refunds) {
-    const auto& [team_time, pause_time] = times;
-    while (true) {
-      const Instant refund_time =
-          std::max(team_time, std::min(pause_time, credits.get_sharing_end(charge.tenant)));
-      if (refund_time <= get_time()) break;
-      co_await sleep_for(refund_time - get_time());
-    }
-    policy.refund_charge(charge, get_time());
-    if (has_ready_transactions()) is_filled_.notify_all();
+}
+
+// Both waits end early with their causes.
+Task<> CommitQueue::refund_after_pause(Policy& policy, std::vector<TeamId> teams, Charge charge,
+                                       Instant team_time, Instant pause_time) {
+  constexpr Duration kCheckInterval = 500ms;
+  while (true) {
+    Instant refund_time = std::min(pause_time, policy.get_credits().get_sharing_end(charge.tenant));
+    if (progress_.is_any_member_catching_up(teams)) refund_time = std::max(refund_time, team_time);
+    if (refund_time <= get_time()) break;
+    co_await sleep_for(std::min(refund_time - get_time(), kCheckInterval));
   }
+  policy.refund_charge(charge, get_time());
+  if (has_ready_transactions()) is_filled_.notify_all();
 }
 
 void CommitQueue::close(const Error& error) {

@@ -64,6 +64,8 @@ class CommitQueue {
   bool writes_to_lagging_team(const CommitRequest& request) const;
   Task<> refund_when_applied(Policy& policy, std::vector<TeamId> teams, std::vector<Charge> charges,
                              Version version);
+  Task<> refund_after_pause(Policy& policy, std::vector<TeamId> teams, Charge charge,
+                            Instant team_time, Instant pause_time);
 
   RoleContext context_;
   CommitProxyOptions options_;

@@ -84,8 +84,10 @@ bool FeedWriter::reserve_space(TenantId tenant, const FeedInfo& feed, const Muta
                                FullTeamBudget& budget) const {
   const TeamId team = find_feed_team(metadata_, tenant, feed);
   if (!refuses_growth(metadata_, team, tenant)) return true;
-  if (!budget.can_record_changes(team, version_)) return false;
-  budget.charge_bytes(team, version_, measure_feed_growth({&feed, 1}, mutations).byte_count);
+  const FullTeamBudget::Write write{team, tenant, version_,
+                                    measure_feed_growth({&feed, 1}, mutations).byte_count};
+  if (!budget.can_admit(write)) return false;
+  budget.charge_write(write);
   return true;
 }
 

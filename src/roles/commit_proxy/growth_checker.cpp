@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 #include "cluster/read_version_call.h"
-#include "cluster/replica_read.h"
+#include "roles/commit_proxy/row_size_reader.h"
 #include "roles/commit_proxy/written_teams.h"
 #include "runtime/combinators.h"
 
@@ -72,45 +72,70 @@ Task<> GrowthChecker::run_check(TransactionPointer transaction) {
   const TenantId tenant = transaction->request.tenant;
   if (--running_check_counts_.at(tenant) == 0) running_check_counts_.erase(tenant);
   if (status.is_ok()) co_return consume_(std::move(transaction));
+  // A transaction without reads has no read version that could be at fault.
+  if (!transaction->request.read_ranges.empty() &&
+      (status.has_error(ErrorCode::transaction_too_old) ||
+       status.has_error(ErrorCode::future_version))) {
+    co_return transaction->responder.fail(status.get_error());
+  }
   transaction->responder.fail(make_error(
       ErrorCode::server_overloaded,
       "the tenant may not grow, and the rows that the transaction replaces cannot be read: {}",
       status.get_error().to_string()));
 }
 
-// Changes `transaction` only after its last suspension.
-Task<Status> GrowthChecker::measure_growth(Transaction& transaction) {
-  CommitRequest& request = transaction.request;
-  Measurement measurement{.checksum_seed = context_.runtime.get_random().draw_bits()};
+Task<Status> GrowthChecker::compute_bound(const Transaction& transaction,
+                                          Measurement& measurement) {
+  const CommitRequest& request = transaction.request;
+  GrowthBound& bound = measurement.bound;
   ExpiryCursor expiries(request.expiry_spans);
   for (size_t count = 0; const MutationView mutation : request.mutations) {
     const Expiry expiry = is_set(mutation.type) ? expiries.take_next_expiry() : Expiry();
-    measurement.bound.add_mutation(mutation, expiry.time_to_live != 0s || expiry.deadline != 0s);
+    bound.add_mutation(mutation, expiry.time_to_live != 0s || expiry.deadline != 0s);
     if (++count % kMutationsPerTurn == 0) co_await wait_for_phase(TurnPhase::next_turn);
   }
-
-  // The sequencer's committed version can precede an acknowledged commit.
-  const Result<Version> fresh_version = co_await fetch_read_version(context_, kReadVersionTimeout);
-  CIRRUS_CO_RETURN_IF_ERROR(fresh_version);
-  // The conflict check begins at the read version, so the measurement must not precede it.
-  const bool is_blind_write = request.read_ranges.empty();
-  const Version read_version = is_blind_write ? *fresh_version : request.read_version;
-  measurement.context = {.tenant = request.tenant,
-                         .version = std::max(*fresh_version, read_version),
-                         .is_known_committed = read_version <= *fresh_version};
-  const auto feed_bytes = static_cast<int64_t>(transaction.feed_growth.written_byte_count);
   const TenantInfo* tenant = metadata_.find_tenant(request.tenant);
   if (tenant != nullptr && tenant->is_over_storage_quota) {
-    measurement.target_bytes = -feed_bytes - tolerance_.get_used_bytes(*tenant, *fresh_version);
+    measurement.target_bytes = -static_cast<int64_t>(transaction.feed_growth.written_byte_count) -
+                               tolerance_.get_used_bytes(*tenant, measurement.context.version);
   }
   measurement.teams = list_row_teams(metadata_, request);
-  const GrowthBound& bound = measurement.bound;
   for (Result<bool> has_read = true;
        *has_read && bound.get_max_bytes() > measurement.target_bytes;) {
     has_read = co_await read_next_sizes(measurement);
     CIRRUS_CO_RETURN_IF_ERROR(has_read);
   }
+  co_return Status();
+}
 
+// Changes `transaction` only after its last suspension.
+Task<Status> GrowthChecker::measure_growth(Transaction& transaction) {
+  CommitRequest& request = transaction.request;
+  // The sequencer's committed version can precede an acknowledged commit.
+  const Result<Version> fresh_version = co_await fetch_read_version(context_, kReadVersionTimeout);
+  CIRRUS_CO_RETURN_IF_ERROR(fresh_version);
+  const bool is_blind_write = request.read_ranges.empty();
+  const Version read_version = is_blind_write ? *fresh_version : request.read_version;
+  const uint64_t checksum_seed = context_.runtime.get_random().draw_bits();
+  Measurement at_read_version{{request.tenant, read_version, read_version <= *fresh_version},
+                              checksum_seed};
+  Status status = co_await compute_bound(transaction, at_read_version);
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+
+  // If the rows have changed since the read version, a retry may add less than either measurement
+  // says. The lower one then counts a changed row, so the commit conflicts instead of being
+  // refused.
+  const Measurement* measurement = &at_read_version;
+  Measurement at_fresh_version{{request.tenant, *fresh_version}, checksum_seed};
+  if (read_version < *fresh_version && measurement->bound.get_max_bytes() > 0) {
+    status = co_await compute_bound(transaction, at_fresh_version);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
+    if (at_fresh_version.bound.get_max_bytes() < measurement->bound.get_max_bytes()) {
+      measurement = &at_fresh_version;
+    }
+  }
+
+  const GrowthBound& bound = measurement->bound;
   for (const KeyRange& range : bound.get_counted_ranges()) {
     CIRRUS_PROBE("a commit over a storage quota frees stored rows");
     request.read_ranges.push_back({range.begin, range.end});
@@ -124,10 +149,10 @@ Task<Status> GrowthChecker::measure_growth(Transaction& transaction) {
   transaction.summary.has_only_added_reads = is_blind_write;
   transaction.summary.growth = {
       .max_bytes = bound.get_max_bytes(),
-      .feed_bytes = feed_bytes,
+      .feed_bytes = static_cast<int64_t>(transaction.feed_growth.written_byte_count),
       .changes_stored_row = !bound.get_counted_ranges().empty(),
       .removes_stored_row = bound.removes_stored_row(),
-      .sole_team = measurement.teams.size() == 1 ? measurement.teams.front() : kNoTeam};
+      .sole_team = measurement->teams.size() == 1 ? measurement->teams.front() : kNoTeam};
   co_return Status();
 }
 
@@ -172,7 +197,7 @@ Task<Result<bool>> GrowthChecker::read_next_sizes(Measurement& measurement) {
         .checksum_seed = measurement.checksum_seed};
     for (const auto& read : group.reads)
       request.ranges.push_back({read.range.begin, read.range.end});
-    calls.push_back(read_any_replica(context_.transport, std::move(replicas), std::move(request)));
+    calls.push_back(read_row_sizes(context_.transport, std::move(replicas), std::move(request)));
     groups.push_back(std::move(group));
   }
   const std::vector<Result<MeasureRowsReply>> replies = co_await run_all(std::move(calls));

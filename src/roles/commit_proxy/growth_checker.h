@@ -42,6 +42,7 @@ class GrowthChecker {
   bool needs_check(const Transaction& transaction);
   Task<> run_check(TransactionPointer transaction);
   Task<Status> measure_growth(Transaction& transaction);
+  Task<Status> compute_bound(const Transaction& transaction, Measurement& measurement);
   ReadGroup take_read_group(Measurement& measurement) const;
   // Returns whether it has read anything.
   Task<Result<bool>> read_next_sizes(Measurement& measurement);

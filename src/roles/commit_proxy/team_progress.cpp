@@ -17,11 +17,15 @@ constexpr Duration kSlowMemberTimeout = 20ms;
 // If they are the majority, this slows a bulk writer until they catch up, but no ordinary tenant.
 constexpr Duration kSlowMajorityTimeout = 200ms;
 
+// A team that confirms nothing takes this much from a tenant in each timeout, whatever the size of
+// its commits.
+constexpr size_t kBytesPerAttempt = 128 * kKibibyte;
+
 constexpr Duration kLagLifetime = 5s;
 
 // Storage persists in bursts of several seconds, so a team's rate is an average over this time.
 constexpr double kRateSeconds = 20;
-constexpr double kMinCatchUpBytesPerSecond = 256 * kKibibyte;
+constexpr double kMinTenantBytesPerSecond = 256 * kKibibyte;
 
 }  // namespace
 
@@ -37,21 +41,27 @@ bool TeamProgress::has_lagging_teams() {
 }
 
 Task<> TeamProgress::wait_until_applied(std::vector<TeamId> teams, Version version,
-                                        bool should_ask_all) {
+                                        size_t work_bytes, bool should_ask_all) {
   std::vector<Task<bool>> waits;
   for (const TeamId team : teams) {
     if (should_ask_all || meter_.is_team_lagging(team))
-      waits.push_back(wait_for_team(team, version));
+      waits.push_back(wait_repeatedly(team, version, 1 + work_bytes / kBytesPerAttempt));
   }
   if (waits.empty()) co_return;
   CIRRUS_PROBE("a tenant's credit waits for storage");
   static_cast<void>(co_await run_all(std::move(waits)));
 }
 
+Task<bool> TeamProgress::wait_repeatedly(TeamId team, Version version, size_t attempt_count) {
+  while (true) {
+    const bool is_applied = co_await wait_for_team(team, version);
+    if (is_applied || --attempt_count == 0 || is_keeping_up(team)) co_return is_applied;
+  }
+}
+
 Task<bool> TeamProgress::wait_for_team(TeamId team, Version version) {
-  const auto keeps_up = [&] { return meter_.has_rate_limiter() && !meter_.is_team_lagging(team); };
   if (const auto entry = unreachable_teams_.find(team);
-      entry != unreachable_teams_.end() && keeps_up()) {
+      entry != unreachable_teams_.end() && is_keeping_up(team)) {
     if (!std::exchange(entry->second, true)) tasks_.spawn(probe_team(team, version));
     co_return false;
   }
@@ -62,7 +72,7 @@ Task<bool> TeamProgress::wait_for_team(TeamId team, Version version) {
       co_await ask_members(team, version, is_reported ? kSlowMajorityTimeout : kSlowMemberTimeout);
   if (is_applied) {
     unreachable_teams_.erase(team);
-  } else if (!is_reported && keeps_up()) {
+  } else if (!is_reported && is_keeping_up(team)) {
     CIRRUS_PROBE("a commit proxy cannot reach a team that keeps up");
     unreachable_teams_.try_emplace(team, false);
   } else {
@@ -71,7 +81,7 @@ Task<bool> TeamProgress::wait_for_team(TeamId team, Version version) {
   }
   // A limit that works keeps the lag below the threshold at which the rate limiter reports it.
   if (lag_expiry_times_.contains(team) ? get_time() - start_time > max_storage_lag_ / 4
-                                       : !is_applied && !keeps_up()) {
+                                       : !is_applied && !is_keeping_up(team)) {
     lag_expiry_times_[team] = get_time() + kLagLifetime;
   }
   co_return is_applied;
@@ -115,8 +125,8 @@ Task<bool> TeamProgress::ask_members(TeamId team_id, Version version,
   co_return is_applied;
 }
 
-Instant TeamProgress::schedule_refund(const std::vector<TeamId>& teams, size_t work_bytes,
-                                      bool is_heavy) {
+Instant TeamProgress::schedule_refund(const std::vector<TeamId>& teams, TenantId tenant,
+                                      size_t work_bytes) {
   const Instant now = get_time();
   const auto byte_count = static_cast<double>(work_bytes);
   Instant refund_time = now;
@@ -127,19 +137,19 @@ Instant TeamProgress::schedule_refund(const std::vector<TeamId>& teams, size_t w
     rate.recent_bytes += byte_count;
     if (!meter_.is_member_catching_up(team)) {
       rate.max_bytes_per_second.reset();
+      rate.refund_times.clear();
       continue;
     }
+    CIRRUS_PROBE("a writer yields to a member that catches up");
     if (!rate.max_bytes_per_second.has_value()) {
-      rate.max_bytes_per_second =
-          std::max(rate.recent_bytes / kRateSeconds / 2, kMinCatchUpBytesPerSecond);
-      rate.next_refund_time = now;
+      rate.max_bytes_per_second = rate.recent_bytes / kRateSeconds / 2;
     }
-    if (!is_heavy) continue;
-    CIRRUS_PROBE("a heavy writer yields to a member that catches up");
-    rate.next_refund_time = std::max(rate.next_refund_time, now) +
-                            from_seconds(byte_count / *rate.max_bytes_per_second);
-    refund_time = std::max(refund_time, rate.next_refund_time);
-    lag_expiry_times_[team] = refund_time + kLagLifetime;
+    std::erase_if(rate.refund_times, [now](const auto& entry) { return entry.second < now; });
+    Instant& tenant_time = rate.refund_times.try_emplace(tenant, now).first->second;
+    const double share = *rate.max_bytes_per_second / static_cast<double>(rate.refund_times.size());
+    tenant_time += from_seconds(byte_count / std::max(share, kMinTenantBytesPerSecond));
+    refund_time = std::max(refund_time, tenant_time);
+    lag_expiry_times_[team] = now + kLagLifetime;
   }
   return refund_time;
 }

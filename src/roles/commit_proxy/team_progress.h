@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <map>
 
 #include "cluster/quotas/tenant_meter.h"
@@ -19,25 +21,37 @@ class TeamProgress {
   }
 
   // Returns once the ready members of each team have applied the committed `version`, or after a
-  // second. It does not wait for a failed member, nor long for a slow one, because reads avoid
-  // both. Unless `should_ask_all` is set, it asks only the teams that the rate limiter reports.
-  Task<> wait_until_applied(std::vector<TeamId> teams, Version version, bool should_ask_all);
+  // second for each 128 KiB of `work_bytes`. It does not wait for a failed member, nor long for a
+  // slow one, because reads avoid both. Unless `should_ask_all` is set, it asks only the teams that
+  // the rate limiter reports.
+  Task<> wait_until_applied(std::vector<TeamId> teams, Version version, size_t work_bytes,
+                            bool should_ask_all);
 
-  // Returns the earliest time for the refund of committed work. While a member catches up, the work
-  // of heavy writers gets half of the rate that the team had before.
-  Instant schedule_refund(const std::vector<TeamId>& teams, size_t work_bytes, bool is_heavy);
+  // Returns the earliest time for the refund of committed work. While a member catches up, the
+  // tenants share half of the rate that the team had before. One below its share never waits long.
+  Instant schedule_refund(const std::vector<TeamId>& teams, TenantId tenant, size_t work_bytes);
+
+  // If false, the results of schedule_refund() no longer apply.
+  bool is_any_member_catching_up(const std::vector<TeamId>& teams) const {
+    return std::ranges::any_of(teams,
+                               std::bind_front(&TenantMeter::is_member_catching_up, &meter_));
+  }
 
  private:
   struct TeamRate {
     double recent_bytes = 0;  // Decays exponentially.
     Instant update_time;
     std::optional<double> max_bytes_per_second;  // Set while a member catches up.
-    Instant next_refund_time;
+    std::map<TenantId, Instant> refund_times;    // The last of each tenant that waits.
   };
 
+  bool is_keeping_up(TeamId team) const {
+    return meter_.has_rate_limiter() && !meter_.is_team_lagging(team);
+  }
   Instant get_time() const { return context_.runtime.get_time(); }
-  // Both return whether a member has confirmed the version.
+  // These return whether a member has confirmed the version.
   Task<bool> wait_for_team(TeamId team, Version version);
+  Task<bool> wait_repeatedly(TeamId team, Version version, size_t attempt_count);
   Task<bool> ask_members(TeamId team_id, Version version, Duration slow_member_timeout);
   Task<> probe_team(TeamId team, Version version);
 

@@ -22,6 +22,7 @@ constexpr int kChecksAfterCommit = 8;
 
 // Of the estimates of the tenants that one measurement counts exactly.
 constexpr uint64_t kMaxConfirmedBytes = 32 * kMebibyte;
+constexpr uint64_t kMaxRecountedBytes = 8 * kMebibyte;  // Of those that are refused already.
 
 uint64_t subtract_or_zero(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -137,12 +138,20 @@ std::set<TenantId> GrowthPlanner::take_unconfirmed_tenants(const Metadata& metad
                                                            TenantMeasurements& measurements) {
   std::set<TenantId> tenants;
   uint64_t total_bytes = 0;
+  uint64_t refused_bytes = 0;
   std::erase_if(measurements, [&](const auto& entry) {
     const TenantInfo* tenant = metadata.find_tenant(entry.first);
-    if (tenant == nullptr || tenant->is_over_storage_quota) return false;
+    if (tenant == nullptr) return false;
     const uint64_t quota = tenant->quota.storage_bytes;
     const uint64_t byte_count = sum_bytes(entry.second);
     if (quota == 0 || byte_count <= quota || byte_count > kMaxExactBytes) return false;
+    if (tenant->is_over_storage_quota) {
+      // An estimate lacks unpersisted clears. It suffices if there are many such tenants.
+      if (!remaining_check_counts_.contains(tenant->id) || refused_bytes >= kMaxRecountedBytes)
+        return false;
+      refused_bytes += byte_count;
+      return tenants.insert(tenant->id).second;
+    }
     total_bytes += byte_count;
     (total_bytes <= kMaxConfirmedBytes ? tenants : due_tenants_).insert(entry.first);
     return true;

@@ -165,6 +165,19 @@ TEST_F(RateLimits, DeadTeamSlowsOnlyTheWritesToIt) {
   EXPECT_GT(second_team_commit_count_, 300);
 }
 
+TEST_F(RateLimits, DeadTeamTakesLargeCommitsAtTheSameRateOfBytes) {
+  CommitRequest request{tenant.id};
+  for (int index = 0; index < 20; ++index) {
+    request.mutations.push_back({MutationType::set, std::to_string(index), Bytes(100'000, 'v')});
+  }
+  is_first_team_alive_ = false;
+  client->process.spawn(commit_repeatedly(other_tenant.id, 10, 0, 18ms));
+  world.run_for(2s);
+  client->process.spawn(repeat_request(request, 0, 0ms, commit_counts_[tenant.id]));
+  world.run_for(20s);
+  EXPECT_LE(commit_counts_[tenant.id], 2);
+}
+
 TEST_F(RateLimits, LaggingTeamSlowsTheCommitsWhoseFeedItStores) {
   const KeyRange range = make_absolute_range(tenant.id, "", kUserKeyEnd);
   apply_delta({AssignShard{range, {kFirstTeam, kSecondTeam}}});

@@ -109,6 +109,21 @@ TEST_F(OverQuota, ConcurrentCommitsCannotCountTheSameRow) {
   }
 }
 
+TEST_F(OverQuota, RowThatChangesAfterTheReadVersionCausesAConflictAndNoRefusal) {
+  const auto move_item = [&](Transaction& transaction, BytesView key, BytesView new_key) {
+    transaction.clear(key);
+    transaction.set(new_key, item_);
+    return run_to_outcome(transaction.commit());
+  };
+  Transaction loser(database_);
+  Transaction successor(database_);
+  ASSERT_EQ(run_to_outcome(loser.get(make_item_key(0))), "ok");
+  ASSERT_EQ(run_to_outcome(successor.get("key")), "ok");
+  ASSERT_EQ(move_item(transaction_, make_item_key(0), "taken/000"), "ok");
+  EXPECT_EQ(move_item(loser, make_item_key(0), "taken/001"), "not_committed");
+  EXPECT_EQ(move_item(successor, "taken/000", "taken/002"), "not_committed");
+}
+
 TEST_F(OverQuota, RemovalsRestoreTheToleranceForLeases) {
   for (int index = 0; index < 50; ++index) {
     transaction_.set(make_item_key(index), item_ + Bytes(10'000, 'l'));
