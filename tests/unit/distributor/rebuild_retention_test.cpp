@@ -1,6 +1,7 @@
 // The logs must not fill their disks for a member that a majority of its team can do without.
 
 #include "roles/storage/storage_options.h"
+#include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -14,6 +15,7 @@ class SlowRebuild : public testing::Test {
   static ClusterOptions make_options() {
     ClusterOptions options = make_cluster_options(3);
     options.roles.distributor->min_split_bytes = kMebibyte;
+    options.roles.log->cache_bytes = 64 * kKibibyte;  // The cache also serves trimmed versions.
     StorageOptions& storage = *options.roles.storage;
     storage.checkpoint_chunk_bytes = 2 * kKibibyte;
     storage.min_transfer_bytes_per_second = storage.max_transfer_bytes_per_second = 3000;
@@ -21,11 +23,14 @@ class SlowRebuild : public testing::Test {
   }
 
   void SetUp() override {
+    for (size_t index = 0; index < 5; ++index) {
+      DiskDevice& device = cluster_.get_machines()[index].nodes[1]->get_device();
+      device.image.remove(kBallastFileName);
+      device.capacity_bytes = 5 * kMebibyte;
+    }
     for (size_t index = 0; index < kRowCount; ++index) ASSERT_EQ(describe(write_next_row()), "ok");
     cluster_.get_world().run_for(45s);
     ASSERT_EQ(describe(cluster_.wait_until_fully_replicated()), "ok");
-    for (size_t index = 0; index < 5; ++index)
-      cluster_.get_machines()[index].nodes[1]->get_device().capacity_bytes = 5 * kMebibyte;
     members_ = cluster_.find_roles(RoleKind::storage);
     cluster_.get_world().get_trace().add_observer([this](const TraceEvent& event) {
       checkpoint_count_ += event.name == "storage_checkpoint_received" ? 1 : 0;
