@@ -55,8 +55,13 @@ ClonedCopy::ClonedCopy(Process& process, const ClusterOptions& options,
       replica(open_quarantined_copy(file_system, options, directory)) {}
 
 bool DurableCopies::DiskContent::has_copy(const RangeCopy& copy) const {
+  // Like a clear that is not yet durable, one that was applied early leaves the copy recoverable.
+  storage::ShardMap recoverable_shards = shards;
+  for (const storage::ShardRecord& part : shards.list_awaiting_clear())
+    recoverable_shards.set_copy_state(part.range, storage::CopyState::complete);
   return (copy.team == kNoTeam || copy.team == marker.team) && marker.version >= copy.min_version &&
-         shards.has_copy_state(copy.range.begin, copy.range.end, storage::CopyState::complete);
+         recoverable_shards.has_copy_state(copy.range.begin, copy.range.end,
+                                           storage::CopyState::complete);
 }
 
 CopyPresence DurableCopies::find_copy(Process& process, const RangeCopy& copy) {

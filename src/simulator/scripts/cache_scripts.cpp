@@ -210,6 +210,47 @@ bool end_memory_pressure(FaultContext& context, Violations& violations) {
   return true;
 }
 
+bool has_small_batches(const ClusterOptions& options) {
+  return options.roles.storage->memory_bytes <= kMebibyte && has_short_read_window(options);
+}
+
+Task<Status> clear_rows(Transaction& transaction, size_t row_count) {
+  transaction.clear_range(ScriptClient::make_row_key(0), ScriptClient::make_row_key(row_count));
+  transaction.set(ScriptClient::make_row_key(0), "new");
+  co_return Status();
+}
+
+// A user quota blocks the batch of a member, and a clear of older rows follows that batch.
+bool clear_behind_blocked_batch(FaultContext& context, Violations& violations) {
+  ScriptClient client(context, "writer", {});
+  const Result<ProcessList> replicas = client.find_replicas();
+  if (!replicas.is_ok() || !is_storage_only(context, *replicas->front())) return false;
+  const size_t row_count =
+      context.cluster.get_options().roles.storage->memory_bytes / 8 / kKibibyte;
+  const Bytes value = context.random.draw_bytes(kKibibyte);
+  if (!client.write_rows(0, row_count, value).is_ok()) return true;
+  context.world.run_for(4s);
+  DiskDevice& device = replicas->front()->get_device();
+  device.image.remove(kBallastFileName);
+  device.is_capacity_hidden = true;
+  device.capacity_bytes = device.image.get_used_bytes() + row_count * kKibibyte / 4;
+  context.end_fault_after(8s, [&device] {
+    device.capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+    device.is_capacity_hidden = false;
+  });
+  static_cast<void>(client.write_rows(row_count, row_count / 2, value));
+  const Status status = client.run_with_retries(
+      [row_count](Transaction& transaction) { return clear_rows(transaction, row_count); });
+  context.world.run_for(8s);
+  const auto rows = client.run_with_retries([row_count](Transaction& transaction) {
+    return transaction.get_range(
+        {ScriptClient::make_row_key(0), ScriptClient::make_row_key(row_count)});
+  });
+  if (status.is_ok() && rows.is_ok() && rows->rows.size() != 1)
+    violations.add("{} rows remain after a clear and one write; expected 1", rows->rows.size());
+  return true;
+}
+
 // Reads the last of `row_count` rows between a clear of all rows and a write of that one.
 Task<Result<std::optional<Bytes>>> read_between_clear_and_write(Database& database,
                                                                 size_t row_count) {
@@ -305,6 +346,7 @@ bool has_moderate_memory(const ClusterOptions& options) {
 }
 
 constexpr auto kScripts = std::to_array<FaultScript>({
+    {"clear_behind_blocked_batch", clear_behind_blocked_batch, has_small_batches},
     {"write_behind_wide_clear", write_behind_wide_clear, has_small_slices},
     {"cold_appends", append_to_cold_rows, has_short_read_window},
     {"memory_pressure", end_memory_pressure, has_moderate_memory, true},

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/rows/row_table.h"
 #include "unit/storage/storage_fixture.h"
@@ -312,33 +310,65 @@ TEST_F(BlockedBatchMemory, UnpersistedRowsPauseTheStreamUntilSpaceReturns) {
   EXPECT_EQ(get(0, make_key(4 * kKeyCount - 1)), value);
 }
 
-class KnownIssue : public BlockedBatchMemory {};
-
 // The cleared rows take eight times the space that the blocked batch needs.
-TEST_F(KnownIssue, ClearOfOlderRowsDoesNotEndTheWaitOfABatchForSpace) {
+TEST_F(BlockedBatchMemory, ClearOfOlderRowsEndsTheWaitOfABatchForSpace) {
   const Version clear_version =
       write(MutationType::clear_range, make_key(0), make_key(kPersistedKeyCount));
   world_.run_for(4 * kPersistenceDelay);
   EXPECT_EQ(get(0, make_key(0)), "absent");
-  const Version durable_version = nodes_[0].role->get_progress().durable_version;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(durable_version, clear_version), "clear_version");
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, clear_version);
+  EXPECT_EQ(scan(0), scan(1));
 }
 
-// The clear covers every row, so a batch that included it would be small enough for the disk.
-TEST_F(KnownIssue, NodeWithFullMemoryAndFullDiskDoesNotReceiveAClear) {
+// The clear covers every row, so a batch that includes it is small enough for the disk.
+TEST_F(BlockedBatchMemory, NodeWithFullMemoryAndFullDiskReceivesAClear) {
   for (size_t index = kKeyCount; index < 4 * kKeyCount; ++index) {
     set(make_key(index), Bytes(20'000, 'v'));
     world_.run_for(10ms);
   }
   const Version clear_version = write(MutationType::clear_range, "key/", "key0");
   world_.run_for(4 * kPersistenceDelay);
-  const auto get_durable_version = [&] { return nodes_[0].role->get_progress().durable_version; };
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(get_durable_version(), clear_version), "clear_version");
-
-  nodes_[0].process->get_device().capacity_bytes = simulator::DiskDevice::kDefaultCapacityBytes;
-  world_.run_for(2 * kPersistenceDelay);
-  EXPECT_GE(get_durable_version(), clear_version);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, clear_version);
+  EXPECT_EQ(scan(0), "");
 }
+
+// The parameter is the time from the reopening to a power loss, in units of 200 microseconds.
+class EarlyClear : public BlockedBatchMemory, public testing::WithParamInterface<int> {};
+
+TEST_P(EarlyClear, KeepsLaterMutationsAndServesNoEarlierVersion) {
+  bool has_reopened = false;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    has_reopened |= event.name == "storage_engine_stopped";
+  });
+  write(MutationType::append_if_fits, make_key(1), "before");
+  const Version earlier_version = set(make_key(2), "before");
+  write(MutationType::clear_range, make_key(1), make_key(kPersistedKeyCount));
+  write(MutationType::append_if_fits, make_key(1), "after");
+  const Version last_version = set(make_key(3), "after");
+  ASSERT_TRUE(world_.run_until([&] { return has_reopened; }, 30s));
+  // The replay ends before the clear.
+  log_.pause_stream(kTeam, earlier_version);
+  world_.run_for(GetParam() * GetParam() * 200us);
+  nodes_[0].process->lose_power();
+  restart_node(0);
+  world_.run_for(kPersistenceDelay);
+  const std::string result = get(0, make_key(4), earlier_version);
+  EXPECT_TRUE(result == "wrong_shard" || result == "transaction_too_old") << result.substr(0, 50);
+  EXPECT_TRUE(nodes_[0].role->get_progress().has_complete_copy);
+
+  log_.resume_stream(kTeam);
+  world_.run_for(3 * kPersistenceDelay);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, last_version);
+  empty_cache(0);
+  EXPECT_EQ(get(0, make_key(0)).size(), 20'000);
+  EXPECT_EQ(get(0, make_key(1)), "after");
+  EXPECT_EQ(get(0, make_key(2)), "absent");
+  EXPECT_EQ(get(0, make_key(3)), "after");
+  EXPECT_EQ(get(0, make_key(kKeyCount - 1)).size(), 20'000);
+  EXPECT_EQ(get_metric(0, "fetched_bytes_total"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(PowerLosses, EarlyClear, testing::Range(0, 12));
 
 }  // namespace
 }  // namespace cirrus::storage

@@ -1,6 +1,7 @@
 #include "roles/storage/persistence/persister.h"
 
 #include "base/probe.h"
+#include "roles/storage/persistence/early_clear.h"
 #include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
@@ -52,6 +53,8 @@ Duration Persister::get_max_unpersisted_duration() const {
 }
 
 Task<> Persister::persist_batches() {
+  const Status deletion = co_await delete_rows_awaiting_clear(state_);
+  if (!deletion.is_ok()) co_return state_.termination.fail(deletion.get_error());
   while (true) {
     const Version version = std::min(choose_expiry_version(), state_.versions.get_oldest_held());
     const bool can_expire = version > state_.rows.get_oldest_version();
@@ -156,6 +159,7 @@ Task<Status> Persister::persist_batch() {
 Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(Batch first_batch) {
   Runtime& runtime = state_.get_runtime();
   const auto batch = std::make_shared<Batch>(std::move(first_batch));
+  std::optional<ClearLookahead> lookahead;
   for (SpaceWaiter waiter(runtime);;) {
     const Future<Result<WrittenBatch>> attempt = runtime.get_disk().run(
         DiskLane::storage_write, [engine = state_.engine, batch]() -> Result<WrittenBatch> {
@@ -176,8 +180,14 @@ Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(Batch first_bat
                                     ? state_.versions.get_committed()
                                     : state_.versions.get_window_start();
     const Version version = std::min(max_version, state_.versions.get_oldest_held());
-    if (version <= state_.rows.get_oldest_version() || !is_mostly_cleared(batch->rows, version))
+    if (version <= state_.rows.get_oldest_version() || !is_mostly_cleared(batch->rows, version)) {
+      if (!waiter.is_blocked()) continue;
+      if (!lookahead.has_value()) lookahead.emplace(state_);
+      const Status status = co_await lookahead->store_cleared_ranges(
+          state_.memory.is_persistence_behind() ? kNever : max_version);
+      CIRRUS_CO_RETURN_IF_ERROR(status);
       continue;
+    }
     state_.rows.cancel_batch(std::exchange(*batch, {}).rows);
     state_.deadlines.cancel_batch();
     co_await expire_through(version);

@@ -11,13 +11,26 @@ ShardMap::ShardMap(const std::vector<ShardRecord>& records) {
 }
 
 void ShardMap::assign(const KeyRange& range, ShardState state) {
+  if (state.copy != CopyState::incomplete) state.clear_version = 0;
   states_.assign(range, state);
   states_.coalesce(range);
   has_incomplete_range_ |= state.copy == CopyState::incomplete;
   if (!has_incomplete_range_) return;
   has_incomplete_range_ = false;
-  for (const auto entry : states_)
+  first_clear_version_ = 0;
+  for (const auto entry : states_) {
     has_incomplete_range_ |= entry.value.copy == CopyState::incomplete;
+    const Version version = entry.value.clear_version;
+    if (version != 0 && (first_clear_version_ == 0 || version < first_clear_version_))
+      first_clear_version_ = version;
+  }
+}
+
+std::vector<ShardRecord> ShardMap::list_awaiting_clear(const KeyRange& range) const {
+  if (first_clear_version_ == 0) return {};
+  std::vector<ShardRecord> parts = list_intersecting(range);
+  std::erase_if(parts, [](const ShardRecord& part) { return part.state.clear_version == 0; });
+  return parts;
 }
 
 void ShardMap::set_copy_state(const KeyRange& range, CopyState copy) {
@@ -36,8 +49,9 @@ void ShardMap::begin_fetch(const KeyRange& range) {
 }
 
 void ShardMap::set_owned(const KeyRange& range) {
-  for (const ShardRecord& part : list_intersecting(range)) {
-    assign(part.range, {part.state.copy, true, part.state.dropped_version, part.state.last_stream});
+  for (ShardRecord& part : list_intersecting(range)) {
+    part.state.is_owned = true;
+    assign(part.range, part.state);
   }
 }
 
@@ -61,7 +75,7 @@ bool ShardMap::has_copy_state(BytesView begin, BytesView end, CopyState copy) co
 bool ShardMap::owns_range_incomplete_in(const ShardMap& other) const {
   if (!other.has_incomplete_range_) return false;
   for (const auto entry : other.states_) {
-    if (entry.value.copy != CopyState::incomplete) continue;
+    if (entry.value.copy != CopyState::incomplete || entry.value.clear_version != 0) continue;
     for (const auto part : states_.find_intersecting(entry.begin, entry.end)) {
       if (part.value.is_owned) return true;
     }

@@ -28,8 +28,11 @@ struct ShardState {
   std::optional<StreamId> last_stream;  // See HeldRange.
   // Whether the dropped rows are those of a cancelled move, which never counted as a copy.
   bool was_never_owned = false;
+  // If not 0, the range is incomplete because the node has given up its rows early, and the stream
+  // completes it with a committed clear at this version. See persistence/early_clear.h.
+  Version clear_version = 0;
   CIRRUS_FIELDS((1, copy), (2, is_owned), (3, dropped_version), (4, last_stream),
-                (5, was_never_owned));
+                (5, was_never_owned), (6, clear_version));
 
   friend bool operator==(const ShardState&, const ShardState&) = default;
 };
@@ -66,7 +69,12 @@ class ShardMap {
   bool has_copy_state(BytesView begin, BytesView end, CopyState copy) const;
 
   bool has_incomplete_range() const { return has_incomplete_range_; }
-  // Whether this map owns a key that is incomplete in `other`.
+  // The lowest ShardState::clear_version of any range, or 0.
+  Version get_first_clear_version() const { return first_clear_version_; }
+  // Lists the parts of `range` that have a ShardState::clear_version.
+  std::vector<ShardRecord> list_awaiting_clear(const KeyRange& range = {
+                                                   {}, Bytes(kAbsoluteKeyEnd)}) const;
+  // Whether this map owns a key that `other` has yet to fetch.
   bool owns_range_incomplete_in(const ShardMap& other) const;
 
   // Like list_intersecting(), for all keys.
@@ -77,6 +85,7 @@ class ShardMap {
  private:
   RangeMap<ShardState> states_{kAbsoluteKeyEnd};
   bool has_incomplete_range_ = false;
+  Version first_clear_version_ = 0;
 };
 
 // The ShardMap of each readable version. A read uses the map of its own version, so a fetched

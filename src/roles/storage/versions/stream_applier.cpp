@@ -263,6 +263,7 @@ void StreamApplier::roll_back(Version version) {
 void StreamApplier::advance_versions(Version applied_version, Version log_committed_version) {
   if (!state_.versions.is_following_stream()) state_.context.health_changed.notify_all();
   state_.versions.mark_applied(applied_version);
+  abandon_lost_clears();
   state_.versions.mark_committed(log_committed_version, state_.context.views.get()->state);
   const Version committed = state_.versions.get_committed();
   while (!deferred_mutations_.empty() &&
@@ -270,6 +271,18 @@ void StreamApplier::advance_versions(Version applied_version, Version log_commit
     deferred_mutations_.pop_front();
   }
   state_.memory.request_eviction();
+}
+
+// A lossy recovery may have lost a clear that a range awaits. The node must then fetch that range.
+void StreamApplier::abandon_lost_clears() {
+  const Version version = state_.versions.get_applied();
+  const Version first_clear_version = state_.shards.get_latest().get_first_clear_version();
+  if (first_clear_version == 0 || first_clear_version > version) return;
+  for (const auto& [range, state] : state_.shards.get_latest().list_awaiting_clear()) {
+    if (state.clear_version <= version)
+      state_.shards.modify(version + 1).assign(range, {CopyState::incomplete, state.is_owned});
+  }
+  shards_changed_.notify_all();
 }
 
 Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
@@ -363,6 +376,14 @@ Task<> StreamApplier::store_whole_value(Bytes key, Version version) {
 
 // Elsewhere the clear could reach the engine after the rows that a fetch has written there.
 void StreamApplier::clear_complete_parts(BytesView begin, BytesView end, Version version) {
+  if (state_.shards.get_latest().get_first_clear_version() != 0) {
+    for (const auto& [part, state] :
+         state_.shards.get_latest().list_awaiting_clear({Bytes(begin), Bytes(end)})) {
+      CIRRUS_PROBE("a clear completes a range whose rows were deleted early");
+      state_.shards.modify(version).assign(part, {CopyState::complete, state.is_owned});
+      record_range_change(part, version);
+    }
+  }
   const ShardMap& shards = state_.shards.get_latest();
   if (shards.has_copy_state(begin, end, CopyState::complete))
     return clear_range(begin, end, version);
@@ -549,6 +570,12 @@ void StreamApplier::record_range_change(const KeyRange& range, Version version) 
 }
 
 bool StreamApplier::try_release_range(const KeyRange& range) {
+  // The next opening of the engine would delete the rows of a range that it lists as awaiting.
+  if (!state_.shards.get_at(state_.versions.get_durable()).list_awaiting_clear(range).empty()) {
+    state_.versions.request_durability(
+        state_.shards.get_change_version(state_.versions.get_applied()));
+    return false;
+  }
   for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
     if (state.copy == CopyState::complete || state.dropped_version != 0) return false;
   }

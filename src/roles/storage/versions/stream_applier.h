@@ -79,6 +79,7 @@ class StreamApplier {
   Task<> apply_batch(const CursorBatch& batch);
   void roll_back(Version version);
   void advance_versions(Version applied_version, Version log_committed_version);
+  void abandon_lost_clears();
 
   Task<> apply_mutations(BytesView encoded, Version version);
   Task<> stop_at_undecodable_mutation(MutationType type, Version version);

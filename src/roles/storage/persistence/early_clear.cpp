@@ -1,0 +1,175 @@
+#include "roles/storage/persistence/early_clear.h"
+
+#include "base/keep_largest.h"
+#include "base/probe.h"
+#include "cluster/streams/stream_cursor.h"
+#include "roles/storage/persistence/disk_format.h"
+#include "runtime/disk_space.h"
+
+namespace cirrus::storage {
+namespace {
+
+// Bounds the shard map, which is stored as one value.
+constexpr size_t kMaxClearCount = 64;
+
+// A reopening interrupts the reads, so it must save this fraction of a full batch.
+constexpr uint64_t kMinGainDivisor = 8;
+
+// The sample of the stream's sets covers 16 full batches.
+constexpr uint64_t kSamplesPerBatch = 64;
+constexpr size_t kMaxSampleCount = 1024;
+
+// The reopening discards versions from the memory, so the logs must have answered this recently.
+constexpr Duration kMaxDeliveryAge = 2s;
+
+// Returns a part of the cleared range whose bounds a recovery plan can use as shard boundaries, or
+// nothing for a clear of outcomes or feeds.
+std::optional<KeyRange> find_clearable_range(const MutationView& clear) {
+  if (clear.key.size() < kTenantPrefixBytes ||
+      std::max(clear.key.size(), clear.value.size()) > kTenantPrefixBytes + kMaxKeyBytes) {
+    return std::nullopt;
+  }
+  const TenantId tenant = get_tenant_of_key(clear.key);
+  if (is_outcome_bucket(tenant) || KeyRangeView{clear.key, clear.value}.is_single_key())
+    return std::nullopt;
+  KeyRange range{Bytes(clear.key),
+                 std::min(Bytes(clear.value), make_absolute_key(tenant, kServerKeyBegin))};
+  return range.is_empty() ? std::nullopt : std::optional(std::move(range));
+}
+
+}  // namespace
+
+ClearLookahead::ClearLookahead(ReplicaState& state)
+    : state_(state),
+      batch_bytes_(MemoryBudget(state.options.memory_bytes).get_batch_bytes()),
+      tasks_(state.get_runtime().get_scheduler()) {
+  tasks_.spawn(read_stream());
+}
+
+// It ends at any error of the stream, which the replica's own cursor handles.
+Task<> ClearLookahead::read_stream() {
+  const RoleContext& context = state_.context;
+  const Version position = state_.versions.get_durable();
+  StreamCursor cursor(context.transport, context.views, state_.team, position,
+                      {.is_committed_only = true,
+                       .local_node = context.node.id,
+                       .timeline = state_.versions.locate_version(position).timeline});
+  while (true) {
+    const Result<CursorBatch> next = co_await cursor.read_next();
+    if (!next.is_ok()) break;
+    last_delivery_time_ = context.runtime.get_time();
+    std::vector<Span> clears;
+    for (const StreamEntry& entry : next->batch.entries) {
+      scan_entry(entry, clears);
+      co_await wait_for_phase(TurnPhase::next_turn);
+    }
+    if (clears.empty()) continue;
+    const std::vector<uint64_t> sizes = co_await estimate_stored_bytes(clears);
+    for (size_t index = 0; index < clears.size(); ++index) {
+      const uint64_t byte_count = sizes[index] + estimate_stream_bytes(clears[index]);
+      if (byte_count > 0) largest_clears_.push_back({std::move(clears[index]), byte_count});
+    }
+    keep_largest(largest_clears_, kMaxClearCount, &Clear::byte_count);
+  }
+  largest_clears_.clear();
+}
+
+// A transaction with more than kMaxClearCount clears has the chance of its first ones.
+void ClearLookahead::scan_entry(const StreamEntry& entry, std::vector<Span>& clears) {
+  const size_t max_count = clears.size() + kMaxClearCount;
+  for (MutationList::Iterator mutation(entry.payload); mutation != std::default_sentinel;
+       ++mutation) {
+    if (mutation->type == MutationType::clear_range && clears.size() < max_count) {
+      if (std::optional<KeyRange> range = find_clearable_range(*mutation))
+        clears.push_back({*std::move(range), entry.version});
+    }
+    if (mutation->type != MutationType::set) continue;
+    const uint64_t stride_bytes = batch_bytes_ / kSamplesPerBatch + 1;
+    for (unsampled_bytes_ += mutation->key.size() + mutation->value.size();
+         unsampled_bytes_ >= stride_bytes && sampled_sets_.size() < kMaxSampleCount;
+         unsampled_bytes_ -= stride_bytes) {
+      sampled_sets_.push_back({Bytes(mutation->key), entry.version});
+    }
+  }
+}
+
+Task<std::vector<uint64_t>> ClearLookahead::estimate_stored_bytes(std::vector<Span> clears) {
+  const auto job = state_.get_runtime().get_disk().run(
+      DiskLane::storage_background, [engine = state_.engine, clears = std::move(clears)] {
+        std::vector<uint64_t> sizes(clears.size());
+        std::ranges::transform(clears, sizes.begin(), [&](const Span& clear) {
+          return engine->estimate_bytes(clear.range);
+        });
+        return sizes;
+      });
+  co_return co_await job;
+}
+
+uint64_t ClearLookahead::estimate_stream_bytes(const Span& clear) const {
+  const uint64_t sample_count = std::ranges::count_if(sampled_sets_, [&](const SampledSet& set) {
+    return set.version < clear.version && clear.range.contains(set.key);
+  });
+  return sample_count * batch_bytes_ / kSamplesPerBatch;
+}
+
+bool ClearLookahead::can_replay_stream() const {
+  const RoleContext& context = state_.context;
+  const Metadata& metadata = context.metadata.get_metadata();
+  const Team* team = metadata.find_team(state_.team);
+  const TeamMember* member = team == nullptr ? nullptr : team->find_member(context.node.id);
+  return member != nullptr && !member->is_released() && !state_.termination.is_stranded() &&
+         !metadata.is_salvage_pending(context.views.get()->state.history) &&
+         context.runtime.get_time() - kMaxDeliveryAge < last_delivery_time_;
+}
+
+Task<Status> ClearLookahead::store_cleared_ranges(Version max_version) {
+  ShardMap shards = state_.shards.get_at(state_.versions.get_durable());
+  std::vector<Span> parts;
+  for (const Clear& clear : largest_clears_) {
+    if (clear.span.version > max_version) continue;
+    for (const auto& [range, state] : shards.list_intersecting(clear.span.range)) {
+      if (state.copy != CopyState::complete || !state.is_owned) continue;
+      shards.assign(
+          range,
+          {.copy = CopyState::incomplete, .is_owned = true, .clear_version = clear.span.version});
+      parts.push_back({range, clear.span.version});
+    }
+  }
+  if (parts.empty()) co_return Status();
+  const std::vector<uint64_t> sizes = co_await estimate_stored_bytes(parts);
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    byte_count += sizes[index];
+    // While the stream advances, an extension of the batch omits the cleared rows of the memory.
+    if (state_.memory.is_persistence_behind()) byte_count += estimate_stream_bytes(parts[index]);
+  }
+  if (byte_count <= batch_bytes_ / kMinGainDivisor || !can_replay_stream()) co_return Status();
+
+  auto batch = std::make_shared<EngineBatch>();
+  add_shard_map(*batch, shards);
+  const auto job = state_.get_runtime().get_disk().run(
+      DiskLane::storage_write,
+      [engine = state_.engine, batch] { return write_batch(*engine, *batch); });
+  const Status status = co_await job;
+  if (status.has_error(ErrorCode::disk_full)) co_return Status();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  CIRRUS_PROBE("storage applies clears ahead of a batch that lacks space");
+  co_return make_error(
+      kEngineStopped,
+      "a batch lacks disk space, so the node first applies later clears of {} bytes", byte_count);
+}
+
+Task<Status> delete_rows_awaiting_clear(ReplicaState& state) {
+  const Version version = state.versions.get_durable();
+  auto batch = std::make_shared<EngineBatch>();
+  for (const auto& [range, shard_state] : state.shards.get_at(version).list_awaiting_clear())
+    batch->cleared_ranges.push_back({range.begin, range.end});
+  if (batch->cleared_ranges.empty()) co_return Status();
+  // A write confirms that the logs continue the opened state; see Engine::write().
+  co_await state.versions.wait_until_applied(version + 1, kNoTimeout);
+  co_return co_await run_when_space_permits(
+      state.get_runtime(), DiskLane::storage_write,
+      [engine = state.engine, batch] { return write_batch(*engine, *batch); });
+}
+
+}  // namespace cirrus::storage
