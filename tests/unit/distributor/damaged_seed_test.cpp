@@ -267,6 +267,12 @@ TEST_F(DamagedRocksDbSeed, SoleCopyServesItsReadableRowsOnceTheLossIsAccepted) {
 // The flush that makes the source durable starts a compaction, which finds the damage.
 TEST_F(DamagedRocksDbSeed, DamageVoidsThePlanBeforeTheLogsAreGivenUp) {
   const GenerationId generation = cluster->inspect().view->get_generation().id;
+  // A periodic batch before the acceptance would find the damage. They are at least 15 s apart.
+  const auto get_durable_version = [this] {
+    return cluster->inspect().reports.at(first_member.id).storage->durable_version;
+  };
+  for (const Version version = get_durable_version(); get_durable_version() == version;)
+    run_for(500ms);
   damage_sole_copy();
   accept_plan_without_logs();
   run_for(60s);

@@ -270,6 +270,8 @@ TEST_P(RecoveryDryRun, SalvageHasExactlyTheListedLoss) {
 
 TEST_P(RecoveryDryRun, ListsNoRangeIfStorageHasAllCommits) {
   for (Process* log : logs) log->lose_power();
+  // Unless a surviving group has a later version than storage, it disproves any loss.
+  ASSERT_FALSE(cluster->set_value("unacknowledged", "value", 50ms).is_ok());
   const std::vector<LossReport> losses = list_planned_losses();
   EXPECT_EQ(list_loss_kinds(losses), "possible");
   recover_with_losses(losses, true);

@@ -120,7 +120,10 @@ TEST_F(TransferSpace, HeldMovesStartOnlyIfTheWholeTransferFits) {
 
 TEST_F(TransferSpace, FullTeamUnloadsOnlyItsDeficit) {
   ASSERT_NO_FATAL_FAILURE(start("------"));
-  const ProcessList members = list_teams()[0];
+  // A team with less than half of the rows may fit.
+  const ProcessList members = std::ranges::max(list_teams(), {}, [](const ProcessList& team) {
+    return LoadedCluster::count_table_bytes(*team[0]);
+  });
   resize_disks(members, scale_bytes(1));
   await_idle_cluster();
   EXPECT_EQ(cluster->count_events("team_full"), 1);
