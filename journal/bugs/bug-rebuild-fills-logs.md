@@ -9,6 +9,8 @@
   2. The distributor releases any member that trails a majority of recoverable copies once the logs are within a factor of two of pausing growth. Absent members get the 5 s timeout
      at that point too. A team without that majority releases nobody, and refuses growth itself.
   3. A member with a damaged or trimmed copy advances its retained version with each expired checkpoint, as a spare does, but only if a majority confirms later copies.
+- **A regression.** A model that tested this fix filled a member's disk of 400 MiB with the spool, which had no budget: the team refused writes, and the rebuild repeated without end
+  (`spool_fills_rebuilding_disk`). The spool now takes half of the spare space at most, yields it to the copy, and frees its files during the replay.
 - **Rejected, by reasoning.** Shorter checkpoints at low space converge only while the transfer outruns the source's compactions, which rewrite about ten bytes for each written one,
   and would need an incremental verification in every engine. Reporting the spool's end as the retained version would trim the logs even when they have room, for a file that a restart loses.
   Dropping single streams from the log's segments would also cover a team without a majority, but changes the log format and every reader of disaster recovery.

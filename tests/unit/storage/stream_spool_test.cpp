@@ -77,6 +77,26 @@ TEST_F(RebuildUnderLoad, AppliesNoVersionThatARecoveryHasDiscarded) {
   expect_current_copy();
 }
 
+// The stream has about 900 KB during the first pass. The copy and its working space have 1,200 KB.
+TEST_F(RebuildUnderLoad, ResumesFromANewCheckpointIfTheSpoolDoesNotFit) {
+  simulator::DiskDevice& device = nodes_[4].process->get_device();
+  device.capacity_bytes = 1800 * kKibibyte;
+  size_t checkpoint_count = 0;
+  world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
+    checkpoint_count += event.name == "storage_checkpoint_started" ? 1 : 0;
+  });
+  for (int seconds = 0; seconds < 150 && checkpoint_count == 0; ++seconds) {
+    write(MutationType::set, "overwritten", Random(seconds).draw_bytes(10'000));
+    log_.trim_teams(std::min(nodes_[0].role->get_progress().retained_version,
+                             nodes_[1].role->get_progress().retained_version));
+    world_.run_for(1s);
+  }
+  EXPECT_EQ(checkpoint_count, 1);
+  world_.run_for(150s);
+  EXPECT_EQ(get_metric(4, "rebuilds_total"), 1);
+  expect_current_copy();
+}
+
 TEST_F(RebuildUnderLoad, NeverAppliesADamagedBlock) {
   bool has_flipped_bit = false;
   nodes_[4].process->get_device().choose_read_fault = [&](const std::string& path) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "roles/storage/memory_budget.h"
 #include "roles/storage/persistence/disk_format.h"
 #include "roles/storage/transfer/transfer_messages.h"
 #include "roles/storage/transfer/transfer_pacer.h"
@@ -36,6 +37,15 @@ std::vector<FileFingerprint> list_held_files(FileSystem& file_system) {
     if (file.is_ok()) files.push_back(*file);
   }
   return files;
+}
+
+// Blocks. Like a compaction, a copy leaves half of the reserve to the other writers on the disk.
+Status check_transfer_space(FileSystem& file_system) {
+  const Result<DiskSpace> space = file_system.get_space();
+  CIRRUS_RETURN_IF_ERROR(space);
+  if (space->available_bytes >= compute_disk_reserve(space->total_bytes) / 2) return {};
+  return make_error(ErrorCode::disk_full, "only {} bytes are free for the checkpoint",
+                    space->available_bytes);
 }
 
 // Writes chunks to the files of kTransferDirectory. Its members block.
@@ -133,14 +143,6 @@ Task<Status> wait_for_writes(Runtime& runtime, std::deque<PendingWrite>& writes,
 
 }  // namespace
 
-Status check_transfer_space(FileSystem& file_system) {
-  const Result<DiskSpace> space = file_system.get_space();
-  CIRRUS_RETURN_IF_ERROR(space);
-  if (space->available_bytes >= compute_disk_reserve(space->total_bytes) / 2) return {};
-  return make_error(ErrorCode::disk_full, "only {} bytes are free for the checkpoint",
-                    space->available_bytes);
-}
-
 Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOptions& options,
                                           NodeInfo source, CopyCheckpointRequest request,
                                           std::string directory, RebuildProgress& progress,
@@ -157,6 +159,8 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
   auto stream = context.transport.open_stream(source.get_storage_endpoint(), request);
   std::deque<PendingWrite> writes;
   TransferPacer pacer(context, options, request.team);
+  const uint64_t max_compaction_bytes =
+      kCompactionBatchCount * MemoryBudget(options.memory_bytes).get_batch_bytes();
   uint64_t byte_count = 0;
   while (true) {
     Result<CheckpointChunk> chunk = co_await stream.read_next(kChunkTimeout);
@@ -179,14 +183,19 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
     }
     const size_t chunk_bytes = chunk->data.size();
     byte_count += chunk_bytes;
+    spool.set_working_bytes(std::min(progress.get_held_bytes() + byte_count, max_compaction_bytes));
     co_await pacer.wait_for_bytes(chunk_bytes);
     auto write_chunk = [writer, chunk = *std::move(chunk)] { return writer->write_chunk(chunk); };
     writes.push_back({disk.run(DiskLane::storage_background, std::move(write_chunk)), chunk_bytes});
     const Status status =
         co_await wait_for_writes(runtime, writes, kMaxPendingWriteCount, progress);
+    // The caller would delete the received files, although the end of the spool frees space.
+    if (status.has_error(ErrorCode::disk_full) && spool.get_stored_bytes() > 0)
+      co_return make_error(ErrorCode::server_overloaded, "the spool holds the needed disk space");
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
-  if (spool.is_trimmed()) {
+  const bool is_trimmed = co_await spool.check_trimmed();
+  if (is_trimmed) {
     CIRRUS_PROBE("the logs are trimmed past a checkpoint and its spool");
     co_return make_error(ErrorCode::stream_trimmed,
                          "the logs no longer continue the checkpoint; resume from a new one");

@@ -18,8 +18,4 @@ Task<Result<uint64_t>> receive_checkpoint(RoleContext context, const StorageOpti
                                           std::string directory, RebuildProgress& progress,
                                           StreamSpool& spool);
 
-// Blocks. Fails with disk_full unless half of the reserve is free: like a compaction, a rebuild
-// leaves that to the other writers on the disk.
-Status check_transfer_space(FileSystem& file_system);
-
 }  // namespace cirrus::storage
