@@ -1,6 +1,7 @@
 #include "cluster/disk_space_table.h"
 
 #include <numeric>
+#include <set>
 
 namespace cirrus {
 namespace {
@@ -36,7 +37,8 @@ void DiskSpaceTable::add_node(const NodeReport& report) {
       .file_bytes = to_signed_bytes(progress.file_bytes.value_or(progress.stored_bytes)),
       .unpersisted_bytes = to_signed_bytes(progress.unpersisted_bytes),
       .compaction_bytes = to_signed_bytes(progress.compaction_bytes),
-      .max_compaction_bytes = to_signed_bytes(progress.max_compaction_bytes)};
+      .max_compaction_bytes = to_signed_bytes(progress.max_compaction_bytes),
+      .has_complete_copy = progress.has_complete_copy};
   WorkingSpace& disk = disks_[node.disk_index];
   disk.unpersisted_bytes += node.unpersisted_bytes;
   disk.compaction_bytes = std::max(disk.compaction_bytes, node.compaction_bytes);
@@ -149,9 +151,19 @@ int64_t DiskSpaceTable::get_copy_bytes(NodeSpan members) const {
   return byte_count;
 }
 
+int64_t DiskSpaceTable::get_checkpoint_bytes(NodeSpan members) const {
+  std::set<int64_t> sizes;
+  for (const NodeInfo& member : members) {
+    const NodeSpace* node = find_node(member.id);
+    if (node != nullptr && node->has_complete_copy) sizes.insert(node->file_bytes);
+  }
+  if (sizes.empty()) return get_copy_bytes(members);
+  return *std::prev(sizes.upper_bound(to_signed_bytes(get_max_source_bytes(*sizes.begin()))));
+}
+
 int64_t DiskSpaceTable::estimate_member_bytes(NodeSpan members, TransferPurpose purpose) const {
+  if (purpose == TransferPurpose::repair) return get_checkpoint_bytes(members);
   const int64_t copy_bytes = get_copy_bytes(members);
-  if (purpose == TransferPurpose::repair) return copy_bytes;
   int64_t unpersisted_bytes = 0;
   for (const NodeInfo& member : members) {
     if (const NodeSpace* node = find_node(member.id))
@@ -163,7 +175,7 @@ int64_t DiskSpaceTable::estimate_member_bytes(NodeSpan members, TransferPurpose 
 bool DiskSpaceTable::can_match_members(const NodeInfo& node, NodeSpan members) const {
   const NodeSpace* space = find_node(node.id);
   if (space == nullptr) return false;
-  const int64_t copy_bytes = get_copy_bytes(members);
+  const int64_t copy_bytes = get_checkpoint_bytes(members);
   const int64_t reserve = get_reserve(space->disk_space);
   // Equal disks differ by their logs and temporary files, so the comparison has a tolerance.
   return get_usable_bytes(node.id) + get_working_space(node.id).compaction_bytes >= copy_bytes &&

@@ -18,6 +18,12 @@ inline uint64_t compute_disk_margin(uint64_t total_bytes) {
   return std::max(compute_disk_reserve(total_bytes), total_bytes / 100);
 }
 
+// The copies of a team differ in size, because only some members may compress. A joiner prefers the
+// sources whose tables are at most this large.
+inline uint64_t get_max_source_bytes(uint64_t smallest_copy_bytes) {
+  return smallest_copy_bytes + smallest_copy_bytes / 8;
+}
+
 enum class TransferPurpose : uint8_t {
   // It restores a copy or relieves a full disk. It may use the margin, but leaves a second reserve,
   // so the receiver does not become full.
@@ -64,6 +70,8 @@ class DiskSpaceTable {
 
   // The size of the largest copy of `members`.
   int64_t get_copy_bytes(NodeSpan members) const;
+  // The size of the largest copy that a joiner prefers; see get_max_source_bytes().
+  int64_t get_checkpoint_bytes(NodeSpan members) const;
   // The room that a further member needs. An improvement allows for the team's current writes and
   // for an error of the estimate, so that no later one reverses it.
   int64_t estimate_member_bytes(NodeSpan members, TransferPurpose purpose) const;
@@ -82,6 +90,7 @@ class DiskSpaceTable {
     int64_t unpersisted_bytes = 0;
     int64_t compaction_bytes = 0;
     int64_t max_compaction_bytes = 0;
+    bool has_complete_copy = false;
 
     // Its `compaction_bytes` once `file_bytes` has changed by `byte_count`.
     int64_t predict_compaction_bytes(int64_t byte_count) const;

@@ -48,6 +48,7 @@ class SpreadAssessment {
     for (const std::string& name : status_.controller->awaited_availability_zones) {
       report_outage(name);
     }
+    for (const TeamStatus& team : status_.controller->teams) check_repair_space(team);
     if (!check_labels()) return;
     const ClusterState& state = status_.view->state;
     if (can_spread(state.coordinators,
@@ -77,6 +78,41 @@ class SpreadAssessment {
         "Availability zone {} has an outage, so its storage nodes are awaited for up to an hour; "
         "if their disks are lost for good, run `cirruskv drain` for them",
         escape_bytes(name)));
+  }
+
+  bool has_moving_shard() const {
+    return std::ranges::any_of(status_.controller->teams, &TeamStatus::incoming_shard_count);
+  }
+
+  // Reports a team that lacks a member, if there are spares or other teams, but none with room.
+  void check_repair_space(const TeamStatus& team) {
+    const ClusterConfiguration& configuration = status_.view->state.configuration;
+    const std::vector<NodeInfo> members = list_nodes(team.team.members);
+    std::vector<NodeInfo> staying_nodes = members;
+    std::erase_if(staying_nodes, [&](const NodeInfo& node) {
+      return !live_nodes_.contains(node.id) || configuration.is_drained(node.id);
+    });
+    if (staying_nodes.size() >= configuration.replica_count || has_moving_shard()) return;
+    const int64_t copy_bytes = space_.get_checkpoint_bytes(members);
+    bool has_candidate = false;
+    for (const NodeInfo& spare : list_spares(status_)) {
+      if (is_zone_used(staying_nodes, spare)) continue;
+      if (space_.can_hold_copy(spare, members, TransferPurpose::repair)) return;
+      has_candidate = true;
+    }
+    int64_t room = 0;
+    for (const TeamStatus& other : status_.controller->teams) {
+      const std::vector<NodeInfo> nodes = list_nodes(other.team.members);
+      if (&other == &team || space_.get_copy_bytes(nodes) == 0) continue;
+      room += std::max<int64_t>(space_.compute_room(nodes, TransferPurpose::repair), 0);
+      if (room >= copy_bytes) return;
+      has_candidate = true;
+    }
+    if (!has_candidate || copy_bytes == 0) return;
+    status_.problems.push_back(
+        fmt::format("Team {} lacks a member, and neither a spare nor the other teams have room for "
+                    "its {} MiB; add a storage node with a larger disk, or free space",
+                    team.team.id, copy_bytes / kMebibyte + 1));
   }
 
   // Returns whether any live node has an availability zone.
@@ -147,8 +183,14 @@ class SpreadAssessment {
     if (skewed_teams.empty()) return;
     const std::string subject =
         fmt::format("{} teams, such as team {}, are", skewed_teams.size(), skewed_teams[0]);
+    // The sizes of the nodes count the rows of a running dissolution twice.
     const auto is_possible = [&](const Dissolution& dissolution) {
-      return can_absorb_donor(teams, dissolution,
+      const bool is_donor_empty =
+          std::ranges::any_of(status_.controller->teams, [&](const TeamStatus& team) {
+            return team.team.id == dissolution.donor && team.shard_count == 0;
+          });
+      return is_donor_empty || has_moving_shard() ||
+             can_absorb_donor(teams, dissolution,
                               space_.get_copy_bytes(teams.at(dissolution.donor)), space_);
     };
     if (has_fitting_transfer ||

@@ -6,9 +6,9 @@
 
 namespace cirrus {
 
-// Reports missing or contradictory labels, the availability zones that are down, and each set of
-// replicas that the live nodes could spread better. Such a set clears `is_fully_replicated`.
-// Requires: a view and a controller.
+// Reports missing or contradictory labels, the availability zones that are down, repairs that lack
+// space, and each set of replicas that the live nodes could spread better. Such a set clears
+// `is_fully_replicated`. Requires: a view and a controller.
 void assess_spread(ClusterStatus& status);
 
 // What has to be added before another team forms.

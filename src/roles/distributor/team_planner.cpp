@@ -24,14 +24,17 @@ bool is_stalled_joiner(const TeamMember& member, const NodeHealthTable& health_t
 // The members that are expected to stay in the team. The logs are trimmed only while a majority has
 // copies, so at most a minority is awaited, except in a maintenance while the logs have room.
 std::vector<NodeInfo> list_staying_members(const Team& team, const NodeHealthTable& health_table) {
+  const auto is_exempt = [&](const TeamMember& member) {
+    return health_table.have_logs_room() && health_table.is_in_maintenance(member.node) &&
+           health_table.is_awaited(team.id, member);
+  };
   std::vector<NodeInfo> nodes;
-  size_t awaited_count = 0;
+  size_t awaited_count = std::ranges::count_if(team.members, is_exempt);
   for (const TeamMember& member : team.members) {
     const MemberState state = health_table.get_member_state(team.id, member);
     const bool is_awaited =
-        health_table.is_awaited(team.id, member) &&
-        (2 * ++awaited_count < health_table.get_configuration().replica_count ||
-         (health_table.is_in_maintenance(member.node) && health_table.have_logs_room()));
+        is_exempt(member) || (health_table.is_awaited(team.id, member) &&
+                              2 * ++awaited_count < health_table.get_configuration().replica_count);
     if (is_awaited || (state != leaving && state != lost)) nodes.push_back(member.node);
   }
   return nodes;
@@ -92,8 +95,13 @@ class TeamPlanner {
     }
     random.shuffle(spares_);
     for (const auto& [id, team] : metadata.get_teams()) {
+      has_joiner_ |= std::ranges::any_of(team.members, [&](const TeamMember& member) {
+        return !member.is_ready && health_table.is_healthy(member.node.id);
+      });
       const auto& zones = zones_by_team_.emplace_back(get_staying_zones(team, health_table));
-      if (zones.size() < replica_count_) incomplete_team_zones_.insert(zones.begin(), zones.end());
+      if (zones.size() >= replica_count_) continue;
+      incomplete_team_zones_.insert(zones.begin(), zones.end());
+      record_vacancy(team);
     }
   }
 
@@ -112,6 +120,7 @@ class TeamPlanner {
     }
     // The repairs of all teams have had the first choice of the spares.
     for (Team& team : teams) {
+      add_releasing_member(team);
       add_spreading_member(team);
       if (team != *metadata_.find_team(team.id)) changes_.emplace_back(PutTeam{std::move(team)});
     }
@@ -120,6 +129,73 @@ class TeamPlanner {
   }
 
  private:
+  // A missing member for which no spare has room.
+  struct Vacancy {
+    TeamId team = kNoTeam;
+    std::vector<NodeInfo> staying_nodes;
+    int64_t byte_count = 0;  // With a tolerance, so that no node is released in vain.
+  };
+
+  void record_vacancy(const Team& team) {
+    if (health_table_.count_sources(team) == 0) return;
+    std::vector<NodeInfo> staying_nodes = list_staying_members(team, health_table_);
+    const std::vector<NodeInfo> members = list_nodes(team.members);
+    const auto is_suitable = [&](const NodeReport* spare) {
+      return !is_zone_used(staying_nodes, spare->node) &&
+             space_.can_hold_copy(spare->node, members, TransferPurpose::repair);
+    };
+    if (std::ranges::any_of(spares_, is_suitable)) return;
+    const int64_t byte_count = space_.estimate_member_bytes(members, TransferPurpose::repair);
+    vacancies_.push_back({team.id, std::move(staying_nodes), byte_count + byte_count / 8});
+  }
+
+  // Whether `node` has room for the copy of `vacancy` once it has deleted its own.
+  static bool has_room_for(const Vacancy& vacancy, const NodeInfo& node,
+                           const DiskSpaceTable& space) {
+    return space.has_room({&node, 1}, vacancy.byte_count - space.get_copy_bytes({&node, 1}),
+                          TransferPurpose::repair);
+  }
+
+  // Whether `node` could fill the vacancy of another team, for which a teammate is too small.
+  bool is_needed_elsewhere(const Team& team, const NodeInfo& node,
+                           const DiskSpaceTable& space) const {
+    return std::ranges::any_of(vacancies_, [&](const Vacancy& vacancy) {
+      const auto has_room = [&](const TeamMember& member) {
+        return has_room_for(vacancy, member.node, space);
+      };
+      return vacancy.team != team.id && !is_zone_used(vacancy.staying_nodes, node) &&
+             has_room_for(vacancy, node, space) && !std::ranges::all_of(team.members, has_room);
+    });
+  }
+
+  // Starts to replace a member that another team needs by a spare that is too small for that team.
+  // One such exchange runs at a time.
+  void add_releasing_member(Team& team) {
+    if (vacancies_.empty() || has_joiner_ || !is_settled(team, health_table_)) return;
+    const std::vector<NodeInfo> members = list_nodes(team.members);
+    for (const NodeInfo& member : members) {
+      std::vector<NodeInfo> nodes = members;
+      remove_zone(member.zone, nodes);
+      const auto is_suitable = [&](const NodeInfo& node) {
+        if (is_zone_used(nodes, node) || health_table_.was_recently_suspect(node.id) ||
+            !space_.can_hold_copy(node, members, TransferPurpose::repair)) {
+          return false;
+        }
+        // The two nodes may share a disk.
+        DiskSpaceTable space = space_;
+        space.add_incoming_bytes({&node, 1}, space_.get_copy_bytes(members));
+        Team extended_team = team;
+        extended_team.members.push_back({.node = node});
+        return is_needed_elsewhere(extended_team, member, space) &&
+               !is_needed_elsewhere(extended_team, node, space);
+      };
+      if (const NodeReport* spare = take_spare(nodes, is_suitable)) {
+        CIRRUS_PROBE("a small spare replaces a member that a larger team needs");
+        return add_joiner(team, *spare);
+      }
+    }
+  }
+
   std::vector<NodeInfo> list_live_nodes() const {
     std::vector<NodeInfo> nodes;
     for (const NodeReport* report : health_table_.list_live_nodes()) nodes.push_back(report->node);
@@ -136,11 +212,12 @@ class TeamPlanner {
   }
 
   // Returns up to `replica_count` serving members in distinct zones. It prefers those with space,
-  // then the best spread, and then the older ones.
+  // then those that no other team needs, then the best spread, and then the older ones.
   std::vector<NodeInfo> select_kept_members(const Team& team) const {
     std::vector<NodeInfo> kept_nodes;
     const auto get_rank = [&](const TeamMember& member) {
-      return std::pair(lacks_space(team, member), count_colocated_members(kept_nodes, member.node));
+      return std::tuple(lacks_space(team, member), is_needed_elsewhere(team, member.node, space_),
+                        count_colocated_members(kept_nodes, member.node));
     };
     while (kept_nodes.size() < replica_count_) {
       const TeamMember* best = nullptr;
@@ -157,7 +234,8 @@ class TeamPlanner {
     // A joiner may lower the skew in place of the older member of its own zone.
     for (const TeamMember& member : team.members) {
       if (health_table_.get_member_state(team.id, member) != serving || lacks_space(team, member) ||
-          !is_zone_used(kept_nodes, member.node)) {
+          !is_zone_used(kept_nodes, member.node) ||
+          is_needed_elsewhere(team, member.node, space_)) {
         continue;
       }
       if (const NodeInfo* replaced = find_member_to_replace(kept_nodes, member.node))
@@ -172,6 +250,10 @@ class TeamPlanner {
     const bool is_replicated = kept_nodes.size() == replica_count_;
     const bool has_full_member =
         std::ranges::any_of(team.members, [&](const auto& m) { return lacks_space(team, m); });
+    std::set<NodeId> needed_nodes;
+    for (const TeamMember& member : team.members) {
+      if (is_needed_elsewhere(team, member.node, space_)) needed_nodes.insert(member.node.id);
+    }
     std::erase_if(team.members, [&](const TeamMember& member) {
       const MemberState state = health_table_.get_member_state(team.id, member);
       const bool is_failed_joiner = !member.is_ready && (state == leaving || state == lost) &&
@@ -180,7 +262,8 @@ class TeamPlanner {
       if (!is_replicated) return is_failed_joiner && !kept_nodes.empty();
       const bool is_needed_joiner =
           is_joining &&
-          (has_full_member || find_member_to_replace(kept_nodes, member.node) != nullptr);
+          (has_full_member || find_member_to_replace(kept_nodes, member.node) != nullptr ||
+           (!needed_nodes.empty() && !needed_nodes.contains(member.node.id)));
       return std::ranges::count(kept_nodes, member.node.id, &NodeInfo::id) == 0 &&
              !is_needed_joiner;
     });
@@ -250,9 +333,10 @@ class TeamPlanner {
   }
 
   void add_joiner(Team& team, const NodeReport& spare) {
-    space_.add_incoming_bytes(
-        {&spare.node, 1}, health_table_.get_disk_space().get_copy_bytes(list_nodes(team.members)));
+    space_.add_incoming_bytes({&spare.node, 1}, health_table_.get_disk_space().get_checkpoint_bytes(
+                                                    list_nodes(team.members)));
     team.members.push_back({.node = spare.node, .boot_id = spare.boot_id});
+    has_joiner_ = true;
   }
 
   // Starts to replace one member that keeps a tenant restricted, if a spare would end that.
@@ -405,6 +489,8 @@ class TeamPlanner {
   size_t replica_count_;
   std::vector<const NodeReport*> spares_;
   DiskSpaceTable space_;
+  std::vector<Vacancy> vacancies_;
+  bool has_joiner_ = false;
   std::vector<ZoneSet> zones_by_team_;
   std::multiset<std::string, ZoneLabelOrder> incomplete_team_zones_;
   Changes changes_;
@@ -423,9 +509,9 @@ DiskSpaceTable project_disk_space(const Metadata& metadata, const NodeHealthTabl
     for (const TeamMember& member : team.members) {
       if (member.is_ready) continue;
       const int64_t missing_bytes =
-          health_table.get_disk_space().get_copy_bytes(list_nodes(team.members)) -
+          health_table.get_disk_space().get_checkpoint_bytes(list_nodes(team.members)) -
           health_table.get_disk_space().get_copy_bytes({&member.node, 1});
-      space.add_incoming_bytes({&member.node, 1}, missing_bytes);
+      space.add_incoming_bytes({&member.node, 1}, std::max<int64_t>(missing_bytes, 0));
     }
   }
   return space;

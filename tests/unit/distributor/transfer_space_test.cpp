@@ -1,5 +1,6 @@
 // Repairs, moves and dissolutions on disks that are too small for some of them.
 
+#include "cluster/status/cluster_status.h"
 #include "simulator/scenarios/loaded_cluster.h"
 #include "unit/distributor/cluster_fixture.h"
 
@@ -59,6 +60,11 @@ class TransferSpace : public testing::Test {
     return count;
   }
 
+  ClusterStatus fetch_status() {
+    SimulatedCluster& nodes = cluster->get_cluster();
+    return nodes.run(fetch_cluster_status(nodes.get_transport(), nodes.get_cluster_file()));
+  }
+
   void begin_maintenance(Maintenance maintenance) {
     maintenance.end_version = std::numeric_limits<Version>::max() / 2;
     ASSERT_EQ(describe(cluster->configure({.maintenance = std::move(maintenance)})), "ok");
@@ -101,6 +107,9 @@ TEST_F(TransferSpace, EvacuationThatDoesNotFitFillsNoTeam) {
   Process& node = *list_teams()[0][0];
   node.lose_power();
   await_idle_cluster();
+  EXPECT_TRUE(std::ranges::any_of(fetch_status().problems, [](const std::string& problem) {
+    return problem.find("have room for its") != std::string::npos;
+  }));
   node.restart();
   await_idle_cluster();
   EXPECT_EQ(cluster->count_events("team_full"), 0);
@@ -160,7 +169,79 @@ TEST_F(TransferSpace, DeadDrainedMembersDoNotDelayTheDeletionOfFormerCopies) {
   EXPECT_EQ(count_fewest_running_members(), 3);
 }
 
+TEST_F(TransferSpace, SmallSpareReleasesTheLargeMemberOfASmallTeam) {
+  ASSERT_NO_FATAL_FAILURE(start("---"));
+  const ProcessList large_members = list_teams()[0];
+  add_nodes("--", scale_bytes(0.6));
+  add_nodes("-");
+  await_idle_cluster();
+  add_nodes("-", scale_bytes(0.6));
+  large_members[0]->lose_power();
+  await_idle_cluster();
+  EXPECT_EQ(list_teams().size(), 2);
+  EXPECT_EQ(count_fewest_running_members(), 3);
+}
+
+TEST_F(TransferSpace, SpareCopiesTheMemberThatCompresses) {
+  for (size_t large_index = 0; large_index < 2; ++large_index) {
+    cluster.emplace(1, LoadedCluster::make_options(false));
+    ProcessList members = add_nodes("---", 12 * kMebibyte);
+    resize_disks({members[large_index]}, DiskDevice::kDefaultCapacityBytes);
+    ASSERT_EQ(describe(cluster->append_rows(800, /*is_compressible=*/true)), "ok");
+    await_idle_cluster();
+    total_bytes = LoadedCluster::count_table_bytes(*members[1 - large_index]);
+    ASSERT_GT(LoadedCluster::count_table_bytes(*members[large_index]), scale_bytes(1.3));
+    const ProcessList spares = add_nodes("-", scale_bytes(2.8));
+    members[2]->lose_power();
+    await_idle_cluster();
+    EXPECT_EQ(count_fewest_running_members(), 3);
+    EXPECT_LT(LoadedCluster::count_table_bytes(*spares[0]), scale_bytes(1.2));
+  }
+}
+
+TEST_F(TransferSpace, StatusIsNotFullyReplicatedDuringADissolution) {
+  ASSERT_NO_FATAL_FAILURE(start("------"));
+  resize_disks(cluster->get_storage_nodes(), scale_bytes(8));
+  SimulatedCluster& nodes = cluster->get_cluster();
+  std::string_view labels = "001122";
+  for (const ProcessList& members : list_teams()) {
+    for (Process* node : members) {
+      const size_t index =
+          std::ranges::find(nodes.get_machines(), nodes.get_machine(*node).zone, &Machine::zone) -
+          nodes.get_machines().begin();
+      nodes.set_availability_zone(index, fmt::format("az{}", labels.front()));
+      labels.remove_prefix(1);
+    }
+  }
+  for (Process* node : cluster->get_storage_nodes()) node->restart();
+  ASSERT_TRUE(nodes.get_world().run_until(
+      [&] { return cluster->count_events("shard_move_started") > 0; }, 60s));
+  for (int count = 0; count < 100 && cluster->count_events("team_removed") == 0; ++count) {
+    nodes.get_world().run_for(300ms);
+    ASSERT_FALSE(fetch_status().is_fully_replicated);
+  }
+  EXPECT_EQ(cluster->count_events("team_removed"), 1);
+}
+
 using MaintenanceRepair = TransferSpace;
+
+TEST_F(MaintenanceRepair, OutageOfAnotherAvailabilityZoneIsNotAwaitedToo) {
+  for (size_t maintained_index : {0, 2}) {
+    ASSERT_NO_FATAL_FAILURE(start("012"));
+    SimulatedCluster& nodes = cluster->get_cluster();
+    const ProcessList members = list_teams()[0];
+    cluster->add_storage_node(nodes.get_machine(*members[1]).availability_zone);
+    await_idle_cluster();
+    begin_maintenance({.zone = nodes.get_machine(*members[maintained_index]).zone});
+    members[maintained_index]->lose_power();
+    const std::string name = nodes.get_machine(*members[2 - maintained_index]).availability_zone;
+    for (Process* node : nodes.get_nodes()) {
+      if (nodes.get_machine(*node).availability_zone == name) node->lose_power();
+    }
+    await_idle_cluster();
+    EXPECT_EQ(count_fewest_running_members(), 2);
+  }
+}
 
 TEST_F(MaintenanceRepair, TeamWithAMemberInMaintenanceReceivesAnEvacuation) {
   ASSERT_NO_FATAL_FAILURE(start("------"));

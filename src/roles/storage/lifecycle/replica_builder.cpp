@@ -1,7 +1,11 @@
 #include "roles/storage/lifecycle/replica_builder.h"
 
+#include <map>
+#include <set>
+
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
+#include "cluster/disk_space_table.h"
 #include "roles/storage/lifecycle/copy_provenance.h"
 #include "roles/storage/lifecycle/log_probe.h"
 
@@ -10,12 +14,46 @@ namespace {
 
 // How long an interrupted copy waits to resume: for its source, or for its node's membership.
 constexpr Duration kResumeTimeout = 30s;
+// A teammate that is down delays each pass over the sources by this long.
+constexpr Duration kSizeQueryTimeout = 250ms;
 // A new checkpoint is at most this old, unless its source lags.
 constexpr Version kMaxCheckpointAge = 60 * kVersionsPerSecond;
 
 // Whether the source runs, but has no copy that it can send.
 bool is_refusal(const Error& error) {
   return error.code == ErrorCode::unavailable || error.code == ErrorCode::unknown_service;
+}
+
+// Returns the teammates whose complete copies are much larger than another one. The distributor may
+// have chosen this node for a disk that holds only the smaller copy.
+Task<std::set<NodeId>> find_oversized_sources(RoleContext context,
+                                              std::vector<TeamMember> members) {
+  std::erase_if(members, [&](const TeamMember& member) {
+    return member.node.id == context.node.id || !member.is_ready || member.is_released();
+  });
+  if (members.size() < 2) co_return std::set<NodeId>();
+  std::vector<rpc::Call<DescribeNodeReply>> calls;
+  calls.reserve(members.size());
+  for (const TeamMember& member : members)
+    calls.push_back(
+        context.transport.call({member.node.address, kNodeService}, DescribeNodeRequest{}));
+  const Instant deadline = context.runtime.get_time() + kSizeQueryTimeout;
+  std::multimap<uint64_t, NodeId> nodes_by_size;
+  for (rpc::Call<DescribeNodeReply>& call : calls) {
+    const Result<DescribeNodeReply> reply =
+        co_await call.get_result(deadline - context.runtime.get_time());
+    if (!reply.is_ok()) continue;
+    const std::optional<StorageProgress>& progress = reply->report.storage;
+    if (progress.has_value() && progress->has_complete_copy) {
+      nodes_by_size.emplace(progress->file_bytes.value_or(progress->stored_bytes),
+                            reply->report.node.id);
+    }
+  }
+  std::set<NodeId> nodes;
+  for (const auto& [byte_count, id] : nodes_by_size) {
+    if (byte_count > get_max_source_bytes(nodes_by_size.begin()->first)) nodes.insert(id);
+  }
+  co_return nodes;
 }
 
 }  // namespace
@@ -96,8 +134,11 @@ Task<> ReplicaBuilder::try_to_replay_stream(Team team) {
 // The order is the same after a restart, because only the same source can resume a copy. A member
 // whose retention has expired is down or stalled, and costs its timeouts.
 Task<> ReplicaBuilder::copy_from_teammate(std::vector<TeamMember> members) {
-  std::ranges::sort(members, {}, [this](const TeamMember& member) {
-    return std::tuple(!member.is_ready, member.is_released(), member.node.id ^ context_.node.id);
+  const std::set<NodeId> oversized_sources = co_await find_oversized_sources(context_, members);
+  std::ranges::sort(members, {}, [&](const TeamMember& member) {
+    return std::tuple(!member.is_ready, member.is_released(),
+                      oversized_sources.contains(member.node.id),
+                      member.node.id ^ context_.node.id);
   });
   for (const TeamMember& member : members) {
     if (member.node.id != context_.node.id) co_await copy_from_source(member.node);
