@@ -100,13 +100,22 @@ class MutationCopy {
     co_return co_await start_upload();
   }
 
+  size_t compute_upload_weight() const {
+    return std::max<size_t>(builder_.get_byte_size() / uploads_.size_limit.get_bytes(), 1);
+  }
+
   // Waits until the worker may run one more upload. Fails if an earlier one has.
   Task<Status> start_upload() {
     for (auto& [stream, collector] : collectors_) collector.flush_blocks();
     if (builder_.is_empty()) co_return upload_status_;
-    const size_t weight = std::max<size_t>(builder_.get_byte_size() / uploads_.max_object_bytes, 1);
-    auto permit = std::make_unique<Semaphore::Permit>(uploads_.permits, weight);
-    co_await permit->wait_until_granted();
+    std::unique_ptr<Semaphore::Permit> permit;
+    // The uploads that end during the wait may raise the size limit.
+    for (size_t weight = SIZE_MAX; compute_upload_weight() < weight;) {
+      weight = compute_upload_weight();
+      permit.reset();
+      permit = std::make_unique<Semaphore::Permit>(uploads_.permits, weight);
+      co_await permit->wait_until_granted();
+    }
     CIRRUS_CO_RETURN_IF_ERROR(upload_status_);
     // The order of the objects decides that of the blocks with one first version.
     reply_.objects.emplace_back();

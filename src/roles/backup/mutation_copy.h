@@ -9,13 +9,12 @@
 
 namespace cirrus::backup {
 
-// What the mutation tasks of one worker share. It bounds the memory of their uploads.
+// What the mutation tasks of one worker share. It bounds the memory and the time of their uploads.
 struct MutationUploads {
   // With 100 ms and 30 MB/s on each connection, they carry about 140 MB/s.
   static constexpr size_t kMaxCount = 12;
 
-  size_t max_object_bytes;
-  ObjectSizeLimit size_limit{max_object_bytes};
+  ObjectSizeLimit size_limit;
   Semaphore permits{kMaxCount};
 };
 

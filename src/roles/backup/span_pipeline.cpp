@@ -10,13 +10,15 @@ namespace cirrus::backup {
 namespace {
 
 constexpr int kMaxTaskAttemptCount = 3;
+// A task fails by itself without progress. A timeout discards its uploads, so it is a last resort.
+constexpr Duration kMutationTaskTimeout = 5min;
 constexpr size_t kMaxSpanCount = 8;
 static_assert(kMaxSpanCount < kMaxNameLead);
 constexpr Version kMaxSpanLength = 10 * kVersionsPerSecond;
 // A lagging backup chooses the length of its spans for this many objects from each task.
 constexpr size_t kObjectsPerTask = 8;
 // After this many manifest intervals a task reports its progress, and another one continues.
-constexpr int kReadIntervalCount = 10;
+constexpr int kReadIntervalCount = 30;
 
 // One task reads a log group once for all its streams.
 std::vector<std::vector<StreamAssignment>> group_streams(std::vector<StreamAssignment> streams,
@@ -190,7 +192,7 @@ Task<Result<std::vector<DataObject>>> SpanPipeline::copy_streams(CopyMutationsRe
   for (int failure_count = 0; request.begin_version < request.end_version;) {
     // No task ends within a version, which a slow store may need longer for.
     Result<CopyMutationsReply> reply = co_await context_.mutation_dispatcher.run_task(
-        request, TaskDispatcher::kTaskTimeout * (1 << failure_count));
+        request, kMutationTaskTimeout * (1 << failure_count));
     if (!reply.is_ok()) {
       if (is_gap(reply.get_error()) || ++failure_count == kMaxTaskAttemptCount) {
         co_return reply.get_error();

@@ -37,7 +37,7 @@ class Worker {
   std::optional<Repository> repository_;
   ObjectSizeLimit page_object_limit_{options_.object_bytes};
   // Smaller objects reach the store sooner, over more connections.
-  MutationUploads mutation_uploads_{options_.object_bytes / 2};
+  MutationUploads mutation_uploads_{ObjectSizeLimit(options_.object_bytes / 2)};
   Semaphore mutation_permits_{CopyMutationsRequest::kMaxCountPerWorker};
   Semaphore page_permits_{CopyPagesRequest::kMaxCountPerWorker};
 };

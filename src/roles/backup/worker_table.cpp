@@ -46,7 +46,7 @@ Duration WorkerTable::estimate_duration(const WorkerState& state, Instant now) c
 }
 
 std::optional<Address> WorkerTable::begin_task(Instant now) {
-  const Address worker = std::ranges::min(list_usable_workers(), {}, [&](const Address& candidate) {
+  Address worker = std::ranges::min(list_usable_workers(), {}, [&](const Address& candidate) {
     return estimate_duration(states_[candidate], now);
   });
   std::multiset<Instant>& start_times = states_[worker].start_times;

@@ -1,5 +1,7 @@
 #include "simulator/world/simulated_object_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "simulator/world.h"
 
 namespace cirrus::simulator {
@@ -15,7 +17,16 @@ Task<Status> SimulatedObjectStore::delay_operation() {
   co_return make_error(faults_.error_code, "injected error of {}", url_);
 }
 
-Task<> SimulatedObjectStore::delay_transfer(size_t byte_count) const {
+Task<> SimulatedObjectStore::delay_transfer(size_t byte_count) {
+  constexpr size_t kChunkBytes = 256;
+  ++transfer_count_;
+  const absl::Cleanup end_transfer = [this] { --transfer_count_; };
+  for (size_t offset = 0; offset < byte_count && faults_.link_bytes_per_second.has_value();
+       offset += kChunkBytes) {
+    const size_t round_bytes = std::min(kChunkBytes, byte_count - offset) * transfer_count_;
+    co_await sleep_for(
+        from_seconds(static_cast<double>(round_bytes) / *faults_.link_bytes_per_second));
+  }
   if (!faults_.bytes_per_second.has_value()) co_return;
   co_await sleep_for(from_seconds(static_cast<double>(byte_count) / *faults_.bytes_per_second));
 }

@@ -12,7 +12,8 @@ class World;
 struct ObjectStoreFaults {
   Duration min_latency = 100us;
   Duration max_latency = 5ms;
-  std::optional<double> bytes_per_second;  // Of each creation or read, whatever the others do.
+  std::optional<double> bytes_per_second;       // Of each creation or read, whatever the others do.
+  std::optional<double> link_bytes_per_second;  // All of them share it equally.
   // A failed creation takes effect half of the time, up to `max_delayed_creation` later.
   double error_probability = 0;
   ErrorCode error_code = ErrorCode::io_error;
@@ -47,7 +48,7 @@ class SimulatedObjectStore final : public ObjectStore {
  private:
   // Waits for the latency of one operation, and returns its injected error.
   Task<Status> delay_operation();
-  Task<> delay_transfer(size_t byte_count) const;
+  Task<> delay_transfer(size_t byte_count);
   std::map<std::string, Bytes>& get_visible_objects() {
     return faults_.is_unmounted ? objects_below_mount_ : objects_;
   }
@@ -59,6 +60,7 @@ class SimulatedObjectStore final : public ObjectStore {
   std::map<std::string, Bytes> objects_;
   std::map<std::string, Bytes> objects_below_mount_;
   uint64_t read_bytes_ = 0;
+  size_t transfer_count_ = 0;  // On the shared link.
 };
 
 }  // namespace cirrus::simulator

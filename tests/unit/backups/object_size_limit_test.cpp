@@ -9,6 +9,9 @@ namespace {
 
 TEST(ObjectSizeLimit, FollowsTheRateOfTheUploads) {
   ObjectSizeLimit limit(8 * kMebibyte);
+  limit.record_upload(100, 1ms);
+  EXPECT_EQ(limit.get_bytes(), kMebibyte / 2 + 1);
+  limit.record_upload(8 * kMebibyte, 1s);
   limit.record_upload(8 * kMebibyte, 80s);
   EXPECT_EQ(limit.get_bytes(), kMebibyte + 1);
   limit.record_upload(kMebibyte, 9s);

@@ -79,6 +79,19 @@ TEST_F(BackupThroughput, ABurstThatNeedsMinutesIsUploadedOnce) {
   EXPECT_LT(get_store().count_stored_bytes(), value_count * kValueBytes * 5 / 4);
 }
 
+TEST_F(BackupThroughput, ABurstUsesASlowSharedLinkOnlyOnce) {
+  options.machines.insert(options.machines.end(), 4, {kStatelessOnly});
+  start_cluster();
+  start_backup();
+  tenant->request_stop();
+  // The link needs 400 s for the burst.
+  get_store().get_faults().link_bytes_per_second = 0.5e6 / kScale;
+  for (int count = 0; count < 200; ++count, run_for(50ms)) write_values(1);
+  run_for(360s);
+  wait_for_current_window();
+  EXPECT_LT(get_store().count_stored_bytes(), value_count * kValueBytes * 5 / 4);
+}
+
 TEST_F(BackupThroughput, VerificationAndRetentionOverlapTheirRequests) {
   options.roles.backup->retention_interval = 1s;
   start_cluster();

@@ -18,7 +18,7 @@ class BackupWorkerTable : public testing::Test {
 
   // Returns the worker of a task, which ends after `duration`, or fails without one.
   Address run_task(std::optional<Duration> duration) {
-    const Address worker = table.begin_task(now).value();
+    Address worker = table.begin_task(now).value();
     const Instant start_time = std::exchange(now, now + duration.value_or(1s));
     if (duration.has_value()) {
       table.record_success(worker, *duration, now);
