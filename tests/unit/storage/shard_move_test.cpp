@@ -59,6 +59,28 @@ TEST_F(ShardMoves, DestinationOfACancelledMoveDeletesItsRowsWhileAnOwnerIsDown) 
   EXPECT_EQ(scan(0), "a=0 b=0 c=0");
 }
 
+// After a swap the former owner is the move's destination, but its rows have counted as a copy.
+TEST_F(ShardMoves, FormerOwnerAfterASwapNeedsAllConfirmationsToDeleteItsRows) {
+  for (const TeamId owner : {kOtherTeam, kTeam}) {
+    const bool is_first_move = owner == kOtherTeam;
+    const Shard move = is_first_move ? Shard{kTeam, kOtherTeam} : Shard{kOtherTeam, kTeam};
+    log_.append_delta({AssignShard{range_, move}});
+    world_.run_for(3 * kPersistenceDelay);
+    log_.append_delta({AssignShard{range_, move.swap_teams()}});
+    world_.run_for(kPersistenceDelay);
+    const size_t former_index = is_first_move ? 0 : 2;
+    const size_t stopped_index = is_first_move ? 3 : 1;
+    if (!is_first_move) restart_node(former_index);
+    nodes_[stopped_index].process->crash();
+    log_.append_delta({AssignShard{range_, {owner}}});
+    world_.run_for(3 * kPersistenceDelay);
+    EXPECT_GT(nodes_[former_index].role->get_progress().stored_bytes, 0);
+    restart_node(stopped_index);
+    world_.run_for(4 * kPersistenceDelay);
+    EXPECT_EQ(nodes_[former_index].role->get_progress().stored_bytes, 0);
+  }
+}
+
 TEST_F(ShardMoves, OvertakesAppendsThatAreFasterThanItsPages) {
   begin_move();
   for (int index = 0; index < 2000; ++index) {
