@@ -8,6 +8,7 @@
 #include "base/keep_largest.h"
 #include "base/probe.h"
 #include "cluster/quotas/latency_buckets.h"
+#include "runtime/combinators.h"
 #include "runtime/ticks.h"
 
 namespace cirrus {
@@ -29,6 +30,28 @@ double compute_weight(const TenantUsage& usage) {
 Duration compute_report_delay(const Runtime& runtime, OperationKind kind) {
   if (kind == OperationKind::commit) return kReportInterval;
   return kReportInterval / 2 + get_time_until_tick(runtime, kReportInterval / 2);
+}
+
+// A tenant may have passed its storage quota before its growth was paused. It must then stay paused
+// until the metadata refuses it, or it would exceed the quota by as much again.
+Task<Status> wait_for_verdicts(RoleContext context, const WriteCounter& writes,
+                               rpc::Endpoint distributor) {
+  const Metadata& metadata = context.metadata.get_metadata();
+  MeasureTenantsRequest request;
+  for (const auto& [name, id] : metadata.get_tenant_names()) {
+    if (request.tenants.size() == MeasureTenantsRequest::kMaxTenantCount) break;
+    if (writes.exceeds_unconfirmed_limit(*metadata.find_tenant(id))) request.tenants.push_back(id);
+  }
+  const Result<TenantSizesReply> reply = co_await context.transport.call(distributor, request);
+  CIRRUS_CO_RETURN_IF_ERROR(reply);
+  const auto awaits_refusal = [&](const TenantSize& size) {
+    const TenantInfo* tenant = metadata.find_tenant(size.id);
+    return tenant != nullptr && !tenant->is_over_storage_quota &&
+           tenant->quota.storage_bytes != 0 && size.stored_bytes > tenant->quota.storage_bytes;
+  };
+  while (std::ranges::any_of(reply->tenants, awaits_refusal))
+    co_await context.metadata.wait_for_change();
+  co_return Status();
 }
 
 }  // namespace
@@ -149,6 +172,11 @@ Task<> TenantMeter::confirm_writes() {
       const Result<TenantSizesReply> reply =
           co_await call.get_result(is_distributor_missing_ ? kRetriedReplyTimeout : kReplyTimeout);
       has_answered = reply.is_ok();
+      if (has_answered && is_distributor_missing_) {
+        static_cast<void>(co_await run_with_timeout(
+            wait_for_verdicts(context_, writes_, view->distributor->get_endpoint()),
+            kRetriedReplyTimeout));
+      }
     }
     is_distributor_missing_ = !has_answered;
     if (has_answered) {
