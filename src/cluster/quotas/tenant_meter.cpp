@@ -19,6 +19,7 @@ constexpr Duration kReportInterval = 200ms;
 constexpr Duration kReplyTimeout = 2 * kReportInterval;
 // A distributor that is merely slow must delay growth, not end it.
 constexpr Duration kRetriedReplyTimeout = 2s;
+constexpr Duration kIdleConfirmationInterval = 500ms;
 constexpr size_t kReportedTenantCount = 16;
 
 // A tenant whose commits are all shed must be reported too.
@@ -163,8 +164,11 @@ void TenantMeter::report_writes() {
 // The distributor answers even an empty measurement only while it can record a verdict.
 Task<> TenantMeter::confirm_writes() {
   while (true) {
-    while (!writes_.needs_confirmation()) co_await needs_confirmation_.wait();
+    if (!writes_.needs_confirmation()) co_await needs_confirmation_.wait(kIdleConfirmationInterval);
     const std::shared_ptr<const ClusterView> view = context_.views.get();
+    // A client that one proxy has paused turns to another, which must know of the outage by then.
+    const bool has_peers = view != nullptr && view->transaction_roles.commit_proxies.size() > 1;
+    if (!writes_.needs_confirmation() && !has_peers) continue;
     bool has_answered = false;
     if (view != nullptr && view->distributor.has_value()) {
       auto call =
