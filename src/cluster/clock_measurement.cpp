@@ -53,6 +53,15 @@ bool are_readings_sufficient(const std::vector<ClockReading>& readings, size_t c
   return is_median_known(bounds.wall) && (state.anchors.empty() || is_median_known(bounds.elapsed));
 }
 
+// If so, the wall clocks give the time of a stamp, however uncertain the elapsed time is.
+bool do_sources_agree(const std::vector<ClockReading>& readings, size_t clock_count,
+                      const ClockState& state) {
+  const std::optional<ClockMeasurement> measurement =
+      combine_readings(readings, clock_count, state);
+  return measurement.has_value() && measurement->is_certain() &&
+         !measurement->find_disagreement().has_value();
+}
+
 }  // namespace
 
 Duration TimeBounds::get_distance_to(const TimeBounds& other) const {
@@ -165,7 +174,9 @@ Task<std::vector<ClockReading>> read_clocks(rpc::Transport& transport,
       return scope == ReadingScope::sufficient &&
              are_readings_sufficient(readings, coordinators.size(), state, max_width);
     };
-    if (is_time_known(ClockMeasurement::kMaxWidth)) {
+    if (is_time_known(ClockMeasurement::kMaxWidth) ||
+        (scope == ReadingScope::sufficient &&
+         do_sources_agree(readings, coordinators.size(), state))) {
       end_time = std::min(end_time, runtime.get_time() + kNarrowingTimeout);
     }
     const Duration timeout = end_time - runtime.get_time();

@@ -126,8 +126,13 @@ void ClusterClock::record_comparison(const Comparison& comparison) {
   measured_time_ = measurement.get_bounds().earliest;
   const std::optional<ClockMeasurement> previous =
       extrapolate(certain_comparison_, comparison.time);
+  // A slow reply shows no time beyond the present one, but a pause of this node's clocks does.
+  const std::optional<ClockMeasurement> present =
+      extrapolate(certain_comparison_, read_local_time());
   const bool is_previous_better =
-      previous.has_value() && previous->wall_offset == measurement.wall_offset &&
+      previous.has_value() && present.has_value() &&
+      present->get_bounds().latest + kMinWidthIncrease >= measurement.get_bounds().latest &&
+      previous->wall_offset == measurement.wall_offset &&
       previous->setback_count == measurement.setback_count &&
       comparison.time.monotonic - certain_comparison_->time.monotonic < kMaxKeptAge &&
       previous->wall.get_distance_to(measurement.wall) == 0s &&

@@ -34,10 +34,6 @@ class ClusterClock {
   uint64_t request_comparison();
   // Whether that comparison or a later one has been certain.
   bool has_comparison(uint64_t number) const { return certain_comparison_number_ >= number; }
-  // Repeats the current comparison if it fails.
-  void keep_comparing() {
-    if (!std::exchange(is_used_, true)) used_.notify_all();
-  }
   // Resumes when a comparison ends.
   Suspension wait_for_comparison(Duration timeout) { return compared_.wait(timeout); }
   // Requests a comparison, and returns once one that follows the call has ended, or after
@@ -61,6 +57,9 @@ class ClusterClock {
     LocalTime time;
   };
 
+  void keep_comparing() {
+    if (!std::exchange(is_used_, true)) used_.notify_all();
+  }
   LocalTime read_local_time() const;
   // Empty if `comparison` is too old at `now`, if the local clocks disagree about its age, or if
   // the cluster's time has since been set back.

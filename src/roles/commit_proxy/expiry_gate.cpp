@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxHeldCount = 4096;
 constexpr Duration kMaxHoldDuration = 1s;
+// While the time is known, a commit outwaits two comparisons that each await a silent coordinator.
+constexpr Duration kMaxComparisonWait = 2500ms;
 constexpr Duration kCheckInterval = 2ms;
 constexpr Duration kEnableTimeout = 1s;
 constexpr Duration kEnableRetryDelay = 50ms;
@@ -69,13 +71,14 @@ Task<> ExpiryGate::release_held_transactions() {
   do {
     co_await clock_.wait_for_comparison(kCheckInterval);
     for (HeldCommit& commit : std::exchange(held_, {})) {
+      const bool awaits_comparison =
+          !clock_.has_comparison(commit.comparison_number) && clock_.find_time().has_value();
       if (prepare_commit(commit)) {
         consume_(std::move(commit.transaction));
-      } else if (context_.runtime.get_time() - commit.transaction->queue_time >= kMaxHoldDuration) {
+      } else if (context_.runtime.get_time() - commit.transaction->queue_time >=
+                 (awaits_comparison ? kMaxComparisonWait : kMaxHoldDuration)) {
         commit.transaction->responder.fail(make_hold_error());
       } else {
-        // The comparison may have failed.
-        if (!clock_.has_comparison(commit.comparison_number)) clock_.keep_comparing();
         held_.push_back(std::move(commit));
       }
     }

@@ -29,6 +29,7 @@ class MemoryBudget {
     const auto memory_bytes = static_cast<double>(memory_bytes_);
     const double ceiling = std::min(0.97 * memory_bytes, static_cast<double>(data_bytes_));
     const double free_fraction = (ceiling - static_cast<double>(resident_bytes)) / memory_bytes;
+    is_limit_near_ = static_cast<double>(resident_bytes) > ceiling + (memory_bytes - ceiling) / 3;
     const double share = std::clamp(free_fraction / interval_fraction_, 0.125, 1.0);
     const double narrowed_fraction =
         std::clamp(std::max(kNarrowingFactor * interval_fraction_, free_fraction),
@@ -60,9 +61,13 @@ class MemoryBudget {
                     get_max_value_cache_bytes());
   }
 
+  // Whether the resident size has used a third of the room between the ceiling and the limit.
+  bool is_limit_near() const { return is_limit_near_; }
+
   // Whether the resident size is at the ceiling, and the limits cannot fall further.
   bool are_limits_minimal() const { return usable_bytes_ <= max_usable_bytes_ / 8; }
 
+  size_t get_empty_span_bytes() const { return memory_bytes_ / 128; }
   size_t get_block_cache_bytes() const { return data_bytes_ / 100 * 2; }
   size_t get_row_table_bytes() const { return usable_bytes_ / 100 * kRowTablePercent; }
 
@@ -104,6 +109,7 @@ class MemoryBudget {
   size_t index_cache_bytes_ = 0;
   size_t table_bytes_ = 0;
   size_t recent_peak_bytes_ = 0;
+  bool is_limit_near_ = false;
   LimitHysteresis hysteresis_;
 };
 

@@ -24,7 +24,8 @@ ReplicaState::ReplicaState(const RoleContext& role_context, const StorageOptions
       shards(stored.marker.version, ShardMap(stored.shards)),
       tenants(stored.tenants),
       rows(stored.marker.version, context.runtime.get_random().draw_bits(),
-           MemoryBudget(options.memory_bytes).get_max_value_cache_bytes()),
+           MemoryBudget(options.memory_bytes).get_max_value_cache_bytes(),
+           MemoryBudget(options.memory_bytes).get_empty_span_bytes()),
       deadlines(stored.deadlines),
       traffic(options.traffic_sample_interval, context.runtime.get_random().draw_bits(),
               context.runtime.get_time(), std::bind_front(report_surge, context)) {}

@@ -217,6 +217,25 @@ TEST_F(ClockStep, APauseThatAllClocksOfAProxyOmitShortensNoLaterTimeToLive) {
   }
 }
 
+TEST_F(ClockStep, AWideComparisonAfterAPauseOfAProxyReplacesTheEarlierOne) {
+  constexpr Duration kPause = 400ms;
+  Process& proxy = *cluster_.find_roles(RoleKind::commit_proxy).front();
+  ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  std::ranges::stable_partition(coordinators, [&](const Process* node) { return node == &proxy; });
+  set_expiring("earlier", 1h);
+  world_.run_for(100ms);
+  proxy.suspend_machine(kPause);
+  // The first three answers include a clock that has omitted the pause.
+  for (Process* node : {&proxy, coordinators[0]}) node->set_wall_clock_error(-kPause);
+  for (Process* node : coordinators | std::views::drop(3)) {
+    network_.delay_traffic(*node, proxy, 60ms);
+  }
+  const Duration start_time = world_.get_time();
+  set_expiring("session", 3s);
+  run_until_time(start_time + 2950ms);
+  EXPECT_TRUE(has_key("session"));
+}
+
 TEST_F(ClockStep, BootClocksThatStandStillShortenNoLaterTimeToLive) {
   constexpr Duration kPause = 700ms;
   const ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
@@ -244,9 +263,21 @@ TEST_F(ClockStep, NoAnchorMovesWhileSilentCoordinatorsDecideTheMedian) {
   coordinators[1]->pause();
   for (Process* node : coordinators | std::views::take(3)) node->advance_boot_clock(-8s);
   world_.run_for(4s);
-  for (const ClockAnchor& anchor : cluster_.inspect().view->state.clock.anchors) {
-    EXPECT_EQ(std::ranges::count(view.state.clock.anchors, anchor), 1);
-  }
+  EXPECT_TRUE(cluster_.inspect().view->state.clock == view.state.clock);
+}
+
+TEST_F(ClockStep, NoCommitAwaitsSilentCoordinatorsWhileTheWallClocksGiveTheTime) {
+  const ClusterView view = *cluster_.inspect().view;
+  ProcessList coordinators = cluster_.find_roles(RoleKind::coordinator);
+  std::erase(coordinators, &cluster_.get_process(view.controller));
+  coordinators[0]->pause();
+  coordinators[1]->pause();
+  coordinators[2]->advance_boot_clock(-3s);
+  world_.run_for(3s);
+  set_expiring("first", 1h);
+  const Duration start_time = world_.get_time();
+  for (int count = 0; count < 10; ++count) set_expiring("session", 1h);
+  EXPECT_LT(world_.get_time() - start_time, 1s);
 }
 
 TEST_F(ClockStep, AJumpOfAllBootClocksExpiresNothing) {

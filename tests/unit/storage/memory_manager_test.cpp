@@ -56,6 +56,19 @@ TEST_F(PopularRows, AreEvictedOnceInALastingExcess) {
   EXPECT_TRUE(is_cached("popular"));
 }
 
+TEST_F(PopularRows, MakeTheStreamWaitOnlyNearTheLimitAndUntilTheyAreEvicted) {
+  const Bytes value(30'000, 'v');
+  for (int index = 0; index < 2000; ++index) {
+    rows_.cache_value(std::to_string(index), value, kEngineVersion);
+  }
+  memory_.adapt_to_resident_bytes(kMemoryBytes / 100 * 85);
+  EXPECT_FALSE(memory_.is_eviction_behind());
+  memory_.adapt_to_resident_bytes(kMemoryBytes / 100 * 90);
+  EXPECT_TRUE(memory_.is_eviction_behind());
+  run_at_resident_size(kMemoryBytes / 100 * 90, 1);
+  EXPECT_FALSE(memory_.is_eviction_behind());
+}
+
 TEST(MemoryManager, TheValueCacheYieldsToALargeCommitBeforeTheNextSample) {
   constexpr size_t kMemoryBytes = 16 * kMebibyte;
   RowTable rows(1, 1, MemoryBudget(kMemoryBytes).get_max_value_cache_bytes());

@@ -13,6 +13,9 @@ constexpr ScanLimits kStepLimits{2048, kMebibyte};
 constexpr double kScanBytesPerSecond = 64 * kMebibyte;
 constexpr size_t kRowAllowanceBytes = 128;
 constexpr size_t kStepAllowanceBytes = 16 * kKibibyte;
+// A busy processor or disk slows the scan further, so that it does not delay the sweeps.
+constexpr int kPauseFactor = 2;
+constexpr Duration kMaxPause = 200ms;
 
 constexpr size_t kEstimatesPerJob = 32;
 constexpr Duration kEstimateInterval = 10ms;
@@ -69,10 +72,13 @@ Task<> DeadlineScanner::scan_tenants() {
     }
     const auto next = tenants.upper_bound(tenant);
     tenant = next == tenants.end() ? *tenants.begin() : *next;
+    const Instant start_time = state_.get_runtime().get_time();
     const Result<size_t> byte_count = co_await scan_next_rows(tenant);
-    co_await sleep_for(byte_count.is_ok()
-                           ? from_seconds(static_cast<double>(*byte_count) / kScanBytesPerSecond)
-                           : kPollInterval);
+    const Duration paced_delay =
+        byte_count.is_ok() ? from_seconds(static_cast<double>(*byte_count) / kScanBytesPerSecond)
+                           : kPollInterval;
+    const Duration step_duration = state_.get_runtime().get_time() - start_time;
+    co_await sleep_for(std::max(paced_delay, std::min(kPauseFactor * step_duration, kMaxPause)));
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "roles/storage/rows/span_map.h"
 
 namespace cirrus::storage {
@@ -8,6 +10,9 @@ namespace cirrus::storage {
 // deleted rows, such as those before the head of a queue. Forgetting a span is always safe.
 class EmptySpans {
  public:
+  // It holds at least kMinSpanCount spans, whatever their size.
+  explicit EmptySpans(size_t max_bytes) : max_bytes_(max_bytes) {}
+
   // Returns the span that contains `key` and is empty at `version`, or null.
   const Span* find(BytesView key, Version version) const {
     const Span* span = spans_.find(key);
@@ -36,26 +41,40 @@ class EmptySpans {
     if (previous != nullptr && previous->version == span.version)
       span.range.begin = previous->range.begin;
     if (next != nullptr && next->version == span.version) span.range.end = next->range.end;
-    limit_size();
+    limit_size(span.range);
     spans_.assign(span);
   }
 
-  // Splits the span that contains `key`, which is about to exist.
+  // Splits the span that contains `key`, which is about to exist. Among many spans it keeps only
+  // the part before the key, so that a load into a cleared range does not multiply them.
   void exclude_key(BytesView key) {
-    if (spans_.find(key) == nullptr) return;
-    limit_size();
-    spans_.erase(make_single_key_range(key));
+    const Span* span = spans_.find(key);
+    if (span == nullptr) return;
+    KeyRange range = make_single_key_range(key);
+    limit_size(range);
+    if (spans_.size() >= kMinSpanCount) range.end = span->range.end;
+    spans_.erase(range);
   }
 
-  void clear() { spans_.clear(); }
+  void clear() {
+    spans_.clear();
+    max_key_bytes_ = 0;
+  }
 
  private:
-  static constexpr size_t kMaxSpanCount = 1024;
+  static constexpr size_t kMinSpanCount = 1024;
+  static constexpr size_t kSpanOverheadBytes = 192;
 
-  void limit_size() {
-    if (spans_.size() >= kMaxSpanCount) clear();
+  // A span holds three keys.
+  void limit_size(const KeyRange& new_bounds) {
+    const size_t key_bytes = std::max(new_bounds.begin.size(), new_bounds.end.size());
+    const size_t span_bytes = kSpanOverheadBytes + 3 * std::max(max_key_bytes_, key_bytes);
+    if (spans_.size() >= std::max(kMinSpanCount, max_bytes_ / span_bytes)) clear();
+    max_key_bytes_ = std::max(max_key_bytes_, key_bytes);
   }
 
+  size_t max_bytes_;
+  size_t max_key_bytes_ = 0;  // Of any bound since clear().
   SpanMap spans_;
 };
 

@@ -60,17 +60,17 @@ Task<> MemoryManager::evict_rows() {
     const size_t max_bytes = budget_.get_row_table_bytes();
     const size_t target_bytes = is_emptying ? 0 : max_bytes - max_bytes / 1024;
     const Version version = rows_.get_evictable_version();
-    const bool was_overfull = is_table_overfull();
+    const bool was_urgent = is_eviction_urgent();
     const uint64_t last_sweep =
         rows_.get_sweep_count() + (is_emptying || is_eviction_behind() ? kMaxSweepCount : 1);
     while (get_table_bytes() > target_bytes && rows_.get_sweep_count() <= last_sweep) {
       rows_.evict(target_bytes - std::min(target_bytes, deadlines_.get_memory_bytes()),
                   slice_row_count_);
-      if (was_overfull) notify_memory_freed();
+      if (was_urgent) notify_memory_freed();
       co_await wait_for_phase(TurnPhase::next_turn);
     }
     const bool is_exhausted =
-        was_overfull && is_table_overfull() && rows_.get_sweep_count() > last_sweep;
+        was_urgent && is_eviction_urgent() && rows_.get_sweep_count() > last_sweep;
     exhausted_version_ = is_exhausted ? version : kNever;
     notify_memory_freed();
     if (get_table_bytes() > max_bytes) co_await sleep_for(50ms);

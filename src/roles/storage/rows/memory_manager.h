@@ -48,7 +48,7 @@ class MemoryManager {
   }
 
   // Whether the stream must wait for eviction. That ends even if eviction can free nothing.
-  bool is_eviction_behind() const { return is_table_overfull() && !is_eviction_exhausted(); }
+  bool is_eviction_behind() const { return is_eviction_urgent() && !is_eviction_exhausted(); }
 
   void set_index_cache_bytes(size_t byte_count) { budget_.set_index_cache_bytes(byte_count); }
 
@@ -75,6 +75,11 @@ class MemoryManager {
     return get_unpersisted_bytes() > budget_.get_max_unpersisted_bytes();
   }
   bool is_table_overfull() const { return get_table_bytes() > budget_.get_max_row_table_bytes(); }
+  // The buffers of a large commit can take the process to its limit while the table is within its
+  // own.
+  bool is_eviction_urgent() const {
+    return is_table_overfull() || (budget_.is_limit_near() && needs_eviction());
+  }
   bool is_eviction_exhausted() const { return exhausted_version_ == rows_.get_evictable_version(); }
   // A small change, such as a range clear, can keep rows in memory that it does not count.
   bool has_excess_pinned_rows() const {
@@ -89,7 +94,7 @@ class MemoryManager {
   // cache next yields to them.
   size_t sampled_unpersisted_bytes_ = 0;
   size_t next_cache_adaptation_bytes_ = SIZE_MAX;
-  // The evictable version at which the last eviction has left the table overfull, or kNever.
+  // The evictable version at which the last eviction has remained urgent, or kNever.
   Version exhausted_version_ = kNever;
   bool is_batch_awaiting_space_ = false;
   size_t minimal_sample_count_ = 0;  // Consecutive adaptations with minimal limits.

@@ -73,9 +73,11 @@ class RowTable {
     std::multiset<Version>::iterator position_;
   };
 
-  RowTable(Version engine_version, uint64_t hash_seed, size_t max_value_cache_bytes = 0)
+  RowTable(Version engine_version, uint64_t hash_seed, size_t max_value_cache_bytes = 0,
+           size_t max_empty_span_bytes = 0)
       : shared_index_(std::make_shared<RowIndex>(hash_seed)),
         values_(max_value_cache_bytes, hash_seed),
+        empty_spans_(max_empty_span_bytes),
         new_rows_(hash_seed),
         engine_version_(engine_version),
         oldest_version_(engine_version) {}
