@@ -40,6 +40,14 @@ bool is_still_valid(const RecoveryPoint& point, const RecoveryPoint& later_point
   return std::ranges::equal(later_point.group_versions, point.group_versions, std::less_equal());
 }
 
+bool has_registered_coordinators(const ControllerContext& context) {
+  const VoterSet& members = context.store.get_membership().coordinators;
+  const size_t count = std::ranges::count_if(members, [&](const NodeInfo& member) {
+    return context.registry.find_node(member.id) != nullptr;
+  });
+  return count >= get_majority_size(members.size());
+}
+
 }  // namespace
 
 Recovery::Recovery(const ControllerContext& context, RecoveryStatus& status,
@@ -374,7 +382,11 @@ Task<Result<RecoveryPoint>> Recovery::wait_for_fence(const LogFence& fence) {
       co_await context_.nodes_changed.wait(source_wait - elapsed);
       continue;
     }
-    report_progress(RecoveryPhase::fence, point.get_error().message);
+    // The error may advise giving up logs. That is wrong if the coordinators have another history,
+    // which only their registrations show.
+    report_progress(RecoveryPhase::fence, has_registered_coordinators(context_)
+                                              ? point.get_error().message
+                                              : "the coordinators to register");
     if (elapsed >= options.phase_timeout) {
       co_return make_error(ErrorCode::timed_out, "waiting for {}", status_.waiting_for);
     }
