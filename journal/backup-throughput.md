@@ -26,6 +26,12 @@ The goal is a lag under 5 s against a store with 100 ms and 30 MB/s for each con
 | Retention | 138 objects in 1.0 s | 1,322 objects in 6.5 s |
 | A whole restore of an empty tenant | 29 manifests in 1.9 s | 40 manifests in 2.1 s |
 
+A second run, at 0451c78f, had both rates at once on those cores, and reached 71 instead of 80 MB/s. For 8 and 71 MB/s it gave lags of 2.0 and 3.0 s, returns after 4.9 and 31.5 s, and nodes of 303 and 427 MB.
+It verified 442 MB in 3.1 s and 5,845 MB in 12.3 s, which is 23.4 hours for 40 TB, and deleted 165 objects in 1.2 s and 1,237 in 6.0 s.
+
+`backup start` of one team beside seven stateless nodes, one run each against the same store, took 7.0 s for 100 MB and 22.8 s for 1,000 MB. At f033f760 it took 11.0 and 70.7 s.
+A backup also kept one window, and restored the same rows, while its stateless nodes were upgraded from 0.4.0 beside a log of that release.
+
 The memory led to objects of at most a 128th of `--memory`. The scripts gave: a burst of 200 MB at 2 MB/s for each connection restorable after 12 s; 16 teams at a lag of 0.3 to 0.5 s from 8 s after a stall on; one stall of 21 s when a worker lost the store.
 
 By these rates, 40 TB take 17.5 hours to verify, and a day's 7 million objects 9.6 hours to delete. A store that keeps seven passes of 40 TB takes seven times as long to verify.
@@ -33,6 +39,6 @@ The plan of a restore is unchanged. In the simulator it reads over 100 manifests
 
 ## Not done
 
-- No run had 250,000 transactions/s or 100 teams, and no snapshot pass was timed.
+- No run had 250,000 transactions/s or 100 teams.
 - A worker that loses the store during a task stalls the backup once, until that task fails.
 - A span makes no durable progress before all its tasks have ended, so a new manager repeats up to eight spans.
