@@ -14,7 +14,8 @@ constexpr int kTimeoutStepCount = 8;
 }  // namespace
 
 Task<PingPeersReply> ping_peers(rpc::Transport& transport, std::span<const NodeInfo> peers,
-                                Duration timeout) {
+                                Duration timeout, bool is_padded) {
+  const PingRequest request{Bytes(is_padded ? kLargePacketBytes : 0, '\0')};
   struct Ping {
     const NodeInfo& peer;
     rpc::Call<rpc::Empty> call;
@@ -23,7 +24,7 @@ Task<PingPeersReply> ping_peers(rpc::Transport& transport, std::span<const NodeI
   std::vector<Ping> pings;
   pings.reserve(peers.size());
   for (const NodeInfo& peer : peers) {
-    pings.push_back({peer, transport.call({peer.address, kLinkService}, PingRequest{}),
+    pings.push_back({peer, transport.call({peer.address, kLinkService}, request),
                      transport.count_transferred_bytes(peer.address)});
   }
   const auto busy_byte_count = static_cast<uint64_t>(kMinBusyBytesPerSecond * to_seconds(timeout));
@@ -39,7 +40,7 @@ Task<PingPeersReply> ping_peers(rpc::Transport& transport, std::span<const NodeI
       answer = call.take_result();
       // A connection that the peer has closed during an earlier fault fails on its first use.
       if (is_retry || !answer.has_error(ErrorCode::connection_failed)) break;
-      call = transport.call({peer.address, kLinkService}, PingRequest{});
+      call = transport.call({peer.address, kLinkService}, request);
     }
     if (answer.is_ok() || !is_connection_error(answer.get_error())) continue;
     reply.unreachable_peers.push_back(peer.id);
@@ -58,11 +59,12 @@ LinkService::LinkService(rpc::Transport& transport, std::function<Duration()> ge
   service_.add_handler(this, &LinkService::handle_get_progress);
 }
 
-Result<rpc::Empty> LinkService::handle_ping(PingRequest /*request*/) { return rpc::Empty{}; }
+Result<rpc::Empty> LinkService::handle_ping(const PingRequest& /*request*/) { return rpc::Empty{}; }
 
 Task<Result<PingPeersReply>> LinkService::handle_ping_peers(PingPeersRequest request) {
   co_return co_await ping_peers(transport_, request.peers,
-                                std::clamp(request.timeout, Duration(), kMaxPingTimeout));
+                                std::clamp(request.timeout, Duration(), kMaxPingTimeout),
+                                request.is_padded);
 }
 
 Result<ProgressReply> LinkService::handle_get_progress(ProgressRequest /*request*/) {

@@ -10,7 +10,7 @@ namespace cirrus {
 
 // Returns once every peer has answered a ping, or after this process has run for `timeout`.
 Task<PingPeersReply> ping_peers(rpc::Transport& transport, std::span<const NodeInfo> peers,
-                                Duration timeout);
+                                Duration timeout, bool is_padded = false);
 
 // Answers the requests to kLinkService.
 class LinkService {
@@ -19,7 +19,7 @@ class LinkService {
   LinkService(rpc::Transport& transport, std::function<Duration()> get_batch_wait);
 
  private:
-  Result<rpc::Empty> handle_ping(PingRequest request);
+  Result<rpc::Empty> handle_ping(const PingRequest& request);
   Task<Result<PingPeersReply>> handle_ping_peers(PingPeersRequest request);
   Result<ProgressReply> handle_get_progress(ProgressRequest request);
 

@@ -108,6 +108,7 @@ std::optional<Candidacy> Campaign::get_candidacy() const {
   if (!base_penalty_.has_value() || !(is_elected() || can_reach_majority_)) return std::nullopt;
   Candidacy candidacy = candidacy_;
   candidacy.penalty = *base_penalty_ + resignation_penalty_;
+  candidacy.resignation_penalty = resignation_penalty_;
   return candidacy;
 }
 

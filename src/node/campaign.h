@@ -13,6 +13,8 @@ class Campaign {
  public:
   Campaign(Random& random, Address address, Duration lease);
 
+  void set_zone(std::string zone) { candidacy_.zone = std::move(zone); }
+
   // An empty `penalty` withdraws the node. Among the candidates, the lowest penalty wins.
   void set_penalty(std::optional<uint32_t> penalty);
 

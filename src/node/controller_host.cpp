@@ -62,6 +62,7 @@ ControllerHost::ControllerHost(RoleContext context, const NodeOptions& options, 
       tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(extend_leases());
   if (!options.capabilities.stateless) return;
+  elector_.set_zone(context.node.zone);
   elector_.set_penalty(get_penalty(options.capabilities, false));
   tasks_.spawn(serve_terms());
   tasks_.spawn(follow_fitness());

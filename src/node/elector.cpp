@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "protocol/link_messages.h"
 
 namespace cirrus::node {
 namespace {
@@ -58,7 +59,7 @@ Task<> Elector::watch_coordinator(Address address, Watch& watch) {
     watch.id = draw_identifier(runtime_.get_random());
     rpc::Stream<ElectionState> stream = transport_.open_stream(
         {address, kCoordinatorService}, WatchElectionRequest{watch.id, address_});
-    send_candidacy(address, watch);
+    send_candidacy(address, watch, false);
     while (watch.id != 0) {
       Result<ElectionState> state = co_await stream.read_next();
       if (state.is_ok()) {
@@ -89,8 +90,8 @@ Task<> Elector::run_campaign() {
     if (is_renewal_due) renewal_time = now + get_lease() / kRenewalsPerLease;
     const std::optional<Candidacy> candidacy = campaign_.get_candidacy();
     if (candidacy != sent_candidacy || (is_renewal_due && candidacy.has_value())) {
-      sent_candidacy = candidacy;
-      for (const auto& [address, watch] : watches_) send_candidacy(address, watch);
+      const bool is_renewal = std::exchange(sent_candidacy, candidacy) == candidacy;
+      for (const auto& [address, watch] : watches_) send_candidacy(address, watch, is_renewal);
     }
     if (has_news || controller_id != get_controller_id(campaign_)) changed_.notify_all();
     controller_id = get_controller_id(campaign_);
@@ -107,10 +108,11 @@ void Elector::update_watches() {
   }
 }
 
-void Elector::send_candidacy(const Address& address, const Watch& watch) {
+void Elector::send_candidacy(const Address& address, const Watch& watch, bool is_renewal) {
   if (watch.id == 0) return;
-  transport_.send({address, kCoordinatorService},
-                  CampaignMessage{watch.id, campaign_.get_candidacy(), get_lease()});
+  CampaignMessage message{watch.id, campaign_.get_candidacy(), get_lease()};
+  if (message.candidacy.has_value() && !is_renewal) message.padding.resize(kLargePacketBytes);
+  transport_.send({address, kCoordinatorService}, message);
 }
 
 }  // namespace cirrus::node

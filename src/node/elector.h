@@ -30,6 +30,7 @@ class Elector {
   void limit_term_lease(Duration lease);
 
   // See Campaign.
+  void set_zone(std::string zone) { campaign_.set_zone(std::move(zone)); }
   void set_penalty(std::optional<uint32_t> penalty);
   void resign();
 
@@ -46,7 +47,7 @@ class Elector {
   Duration get_lease() const { return campaign_.is_elected() ? term_lease_ : lease_; }
   void request_update();
   void update_watches();
-  void send_candidacy(const Address& address, const Watch& watch);
+  void send_candidacy(const Address& address, const Watch& watch, bool is_renewal);
 
   rpc::Transport& transport_;
   Runtime& runtime_;

@@ -1,5 +1,6 @@
 #include "node/speed_monitor.h"
 
+#include "cluster/placement_policy.h"
 #include "protocol/coordinator_messages.h"
 #include "protocol/link_messages.h"
 #include "protocol/zone_label.h"
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kCoordinatorProbeInterval = 5s;
+constexpr int kMaxWriteAttemptCount = 3;
+constexpr Duration kWriteRetryDelay = 500ms;
 constexpr const char* kProbeFileName = "speed-probe";
 constexpr size_t kProbeFileBytes = 4 * kKibibyte;
 
@@ -36,11 +39,18 @@ Status write_probe_file(FileSystem& file_system) {
   return (*file)->write_durably(0, Bytes(kProbeFileBytes, '\0'));
 }
 
+bool has_open_log(const ClusterView* view, NodeId node) {
+  return view != nullptr &&
+         std::ranges::any_of(view->get_generation().log_groups, [&](const LogGroup& group) {
+           return contains_node(list_nodes(group.replicas), node);
+         });
+}
+
 }  // namespace
 
 SpeedMonitor::SpeedMonitor(RoleContext context, NodeCapabilities capabilities)
     : context_(context), tasks_(context.runtime.get_scheduler()) {
-  tasks_.spawn(probe_coordinator_disk());
+  tasks_.spawn(probe_coordinator_disk(capabilities.stateless && !capabilities.log));
   if (capabilities.log) tasks_.spawn(probe_disk());
   if (capabilities.log || capabilities.stateless) {
     tasks_.spawn(probe_cpu());
@@ -77,33 +87,43 @@ Task<> SpeedMonitor::probe_network() {
   }
 }
 
-// A failed write loses nothing, and the roles report the errors of their own files.
+// A disk that keeps refusing writes would end the node as soon as a recovery needs it. The node
+// ends now, so that nobody counts on it. A full disk shows in the node's report instead.
+Task<Status> SpeedMonitor::run_write_probe(DiskLane lane) {
+  Disk& disk = context_.runtime.get_disk();
+  for (int attempt = 1;; ++attempt) {
+    const Future<Status> write = disk.run(
+        lane, [&file_system = disk.get_file_system()] { return write_probe_file(file_system); });
+    const Status& status = co_await write;
+    if (!status.has_error(ErrorCode::io_error)) co_return status;
+    if (attempt == kMaxWriteAttemptCount)
+      co_await context_.runtime.terminate_process(status.get_error());
+    co_await sleep_for(kWriteRetryDelay);
+  }
+}
+
+// A spare writes nothing else. On the lane of the commit path, a probe that hangs shows as the
+// node's `disk_stall`.
 Task<> SpeedMonitor::probe_disk() {
   Runtime& runtime = context_.runtime;
-  Disk& disk = runtime.get_disk();
   while (true) {
     co_await sleep_until_tick(runtime, kProbeInterval);
     const Instant start_time = runtime.get_time();
-    const Future<Status> write =
-        disk.run(DiskLane::log_background,
-                 [&file_system = disk.get_file_system()] { return write_probe_file(file_system); });
-    const Status& status = co_await write;
+    const bool is_spare = !has_open_log(context_.views.get().get(), context_.node.id);
+    const Status status =
+        co_await run_write_probe(is_spare ? DiskLane::log_write : DiskLane::log_background);
     if (status.is_ok()) durable_writes_.record_sample(runtime.get_time() - start_time);
   }
 }
 
-// An idle coordinator writes nothing. On its lane, a probe that hangs shows as the node's
-// `disk_stall` before a recovery needs the vote.
-Task<> SpeedMonitor::probe_coordinator_disk() {
-  Disk& disk = context_.runtime.get_disk();
+// The same for an idle coordinator, and with `is_recruit` for any node that may get a role.
+Task<> SpeedMonitor::probe_coordinator_disk(bool is_recruit) {
   while (true) {
     co_await sleep_until_tick(context_.runtime, kCoordinatorProbeInterval);
     const ClusterView* view = context_.views.get().get();
-    if (view == nullptr || !contains_node(view->state.coordinators, context_.node.id)) continue;
-    const Future<Status> write =
-        disk.run(DiskLane::control,
-                 [&file_system = disk.get_file_system()] { return write_probe_file(file_system); });
-    std::ignore = co_await write;
+    if (view != nullptr &&
+        (is_recruit || contains_node(view->state.coordinators, context_.node.id)))
+      std::ignore = co_await run_write_probe(DiskLane::control);
   }
 }
 

@@ -34,8 +34,9 @@ class SpeedMonitor {
 
   Task<> probe_cpu();
   Task<> probe_network();
+  Task<Status> run_write_probe(DiskLane lane);
   Task<> probe_disk();
-  Task<> probe_coordinator_disk();
+  Task<> probe_coordinator_disk(bool is_recruit);
 
   RoleContext context_;
   SlidingMedian computations_;

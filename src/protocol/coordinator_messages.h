@@ -166,7 +166,12 @@ struct Candidacy {
   bool is_elected = false;
   // Among candidates that are not elected, the lowest penalty wins, and then the lowest id.
   uint32_t penalty = 0;
-  CIRRUS_FIELDS((1, id), (2, address), (3, is_elected), (4, penalty));
+  // The highest `resignation_penalty` of a zone counts for all its candidates, because they share
+  // its links. `penalty` includes the candidate's own.
+  std::string zone;
+  uint32_t resignation_penalty = 0;
+  CIRRUS_FIELDS((1, id), (2, address), (3, is_elected), (4, penalty), (5, zone),
+                (6, resignation_penalty));
 
   friend bool operator==(const Candidacy&, const Candidacy&) = default;
 };
@@ -219,7 +224,9 @@ struct CampaignMessage {
   uint64_t watch_id = 0;
   std::optional<Candidacy> candidacy;
   Duration lease{};
-  CIRRUS_FIELDS((1, watch_id), (2, candidacy), (3, lease));
+  // A new candidacy has kLargePacketBytes, so a node that loses such packets wins no election.
+  Bytes padding;
+  CIRRUS_FIELDS((1, watch_id), (2, candidacy), (3, lease), (4, padding));
 };
 
 // One-way, from another node in the zone of `nominee`. Renews its `lease`, but only until

@@ -11,9 +11,15 @@ namespace cirrus {
 // A link that carries this much is overloaded, and its roles would overload any other.
 inline constexpr double kMinBusyBytesPerSecond = 1.5e6;
 
+// A message with this much padding exceeds an Ethernet frame.
+inline constexpr size_t kLargePacketBytes = 1600;
+
 struct PingRequest {
   static constexpr rpc::MessageSpec kSpec{"link.ping"};
   using Reply = rpc::Empty;
+
+  Bytes padding;  // Ignored by the receiver.
+  CIRRUS_FIELDS((1, padding));
 };
 
 struct ProgressReply {
@@ -61,7 +67,9 @@ struct PingPeersRequest {
 
   std::vector<NodeInfo> peers;
   Duration timeout{};
-  CIRRUS_FIELDS((1, peers), (2, timeout));
+  // Whether each ping has kLargePacketBytes, so that it fails on a link that loses such packets.
+  bool is_padded = false;
+  CIRRUS_FIELDS((1, peers), (2, timeout), (3, is_padded));
 };
 
 }  // namespace cirrus

@@ -189,13 +189,16 @@ class Controller final : public ControllerRole {
     context_.health_changed.notify_all();
   }
 
-  // The recruiter's link checks come only after the fence.
+  // The recruiter's link checks come only after the claim and the fence.
   Task<> check_links_to_old_logs() {
     for (;;) {
       co_await sleep_for(kRecoveryPingInterval);
-      if (recovery_status_.phase != RecoveryPhase::fence) continue;
-      const bool is_cut_off = co_await is_cut_off_from_logs(context_);
-      if (recovery_status_.phase != RecoveryPhase::fence) continue;
+      const RecoveryPhase phase = recovery_status_.phase;
+      if (phase > RecoveryPhase::fence) continue;
+      const auto check =
+          phase == RecoveryPhase::claim ? is_cut_off_from_coordinators : is_cut_off_from_logs;
+      const bool is_cut_off = co_await check(context_);
+      if (recovery_status_.phase != phase) continue;
       registry_.set_is_controller_cut_off(is_cut_off);
     }
   }

@@ -20,6 +20,8 @@ constexpr Duration kMinRecentFaultDuration = 5s;
 constexpr Duration kSlowLinkRenewalInterval = 1s;
 // Several times the longest delay between two registration attempts of a node.
 constexpr Duration kDeferredReportLifetime = 2s;
+// Most pings pass a link that loses too many packets for a recovery.
+constexpr Duration kFailedPingMemory = 10s;
 
 }  // namespace
 
@@ -136,6 +138,8 @@ void NodeRegistry::apply_report(NodeRecord& record, NodeReport report) {
       std::min(clock_ - record.last_report_time, options_.node_silence_timeout);
   update_storage_stall(record, report, interval);
   role_demand_.record_work(record.report, report);
+  // The end of the previous process explains its failed ping.
+  if (report.boot_id != record.report.boot_id) record.failed_ping_expiry = {};
   const bool was_link_slow = record.report.is_link_slow;
   record.report = std::move(report);
   if (record.report.is_link_slow) record_slow_link(record, was_link_slow);
@@ -367,6 +371,12 @@ bool NodeRegistry::is_coordinator_majority_cut_off() const {
          2 * (live_count + cut_off_count) > coordinators_.size();
 }
 
+void NodeRegistry::record_failed_ping(NodeId node) {
+  if (const auto entry = records_.find(node); entry != records_.end()) {
+    entry->second.failed_ping_expiry = clock_ + kFailedPingMemory;
+  }
+}
+
 void NodeRegistry::record_silence(NodeId node) {
   if (const auto entry = records_.find(node); entry != records_.end()) {
     entry->second.is_silent = true;
@@ -482,8 +492,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
          .unhealthy_duration =
              std::max(unhealthy_duration, progress_.get_stall_duration(id, clock_)),
          .storage_stall = stall,
-         .is_cut_off =
-             is_running && (!is_alive(record) || std::ranges::count(unanswering_nodes_, id) > 0),
+         .is_cut_off = is_running && (!is_alive(record) || clock_ < record.failed_ping_expiry),
          .lacks_log_space = record.is_space_low || record.has_lacked_log_space});
   }
   return nodes;

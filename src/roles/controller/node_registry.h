@@ -38,6 +38,7 @@ struct NodeRecord {
   Duration last_report_time{};
   std::optional<Duration> last_late_time;  // Of a report that was relayed or late.
   std::optional<Duration> last_link_fault_time;
+  Duration failed_ping_expiry{};
   Duration last_healthy_time{};
   Duration last_storage_report_time{};  // Of the last report with a StorageProgress.
 
@@ -127,8 +128,8 @@ class NodeRegistry {
   void record_unreachable_node(NodeId node) { unreachable_times_[node] = clock_; }
   bool is_unreachable(NodeId node) const;
 
-  // See monitor_recruits().
-  void set_unanswering_nodes(std::vector<NodeId> nodes) { unanswering_nodes_ = std::move(nodes); }
+  // See monitor_recruits(). list_nodes() shows `node` as cut off for some seconds.
+  void record_failed_ping(NodeId node);
 
   // Those of the register.
   void set_coordinators(const std::vector<NodeInfo>& coordinators) { coordinators_ = coordinators; }
@@ -181,8 +182,8 @@ class NodeRegistry {
   void record_deferred_report(const NodeReport& report);
   // Returns a running node with is_opening_storage(), even if its registration is deferred.
   std::optional<Address> find_opening_node() const;
-  // Whether, in the last link check of recruits or old logs, a node answered a peer but not the
-  // controller.
+  // Whether, in the last link check of coordinators, old logs or recruits, a node answered a peer
+  // but not the controller.
   bool is_controller_cut_off() const { return is_controller_cut_off_; }
   void set_is_controller_cut_off(bool is_cut_off) { is_controller_cut_off_ = is_cut_off; }
   // Whether the node has a slower disk than its log peers or its teammates, or a storage replica
@@ -224,7 +225,6 @@ class NodeRegistry {
   std::vector<NodeInfo> coordinators_;
   std::map<NodeId, Duration> cut_off_times_;
   std::map<NodeId, Duration> unreachable_times_;
-  std::vector<NodeId> unanswering_nodes_;
   std::multimap<NodeId, NodeId> log_peers_;
   // By their own reports. It may also list former members.
   std::map<TeamId, std::set<NodeId>> team_members_;

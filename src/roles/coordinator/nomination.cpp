@@ -3,15 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/zone_label.h"
+
 namespace cirrus::coordinator {
-namespace {
-
-auto get_rank(const Candidacy& candidacy, uint64_t incumbent_id) {
-  return std::tuple(!candidacy.is_elected, candidacy.id != incumbent_id, candidacy.penalty,
-                    candidacy.id);
-}
-
-}  // namespace
 
 void Nomination::renew(uint64_t watch_id, const Candidacy& candidacy, Instant expiry_time,
                        Instant now) {
@@ -34,10 +28,20 @@ void Nomination::withdraw(uint64_t watch_id, Instant now) {
 
 void Nomination::choose_nominee(Instant now) {
   std::erase_if(entries_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  ZoneMap<uint32_t> zone_penalties;
+  for (const auto& [watch_id, entry] : entries_) {
+    uint32_t& penalty = zone_penalties[entry.candidacy.zone];
+    penalty = std::max(penalty, entry.candidacy.resignation_penalty);
+  }
+  const auto get_rank = [&](const Candidacy& candidacy) {
+    const uint32_t shared_penalty =
+        candidacy.zone.empty() ? 0 : zone_penalties[candidacy.zone] - candidacy.resignation_penalty;
+    return std::tuple(!candidacy.is_elected, candidacy.id != incumbent_id_,
+                      candidacy.penalty + shared_penalty, candidacy.penalty, candidacy.id);
+  };
   nominee_ = nullptr;
   for (auto& [watch_id, entry] : entries_) {
-    if (nominee_ == nullptr ||
-        get_rank(entry.candidacy, incumbent_id_) < get_rank(nominee_->candidacy, incumbent_id_)) {
+    if (nominee_ == nullptr || get_rank(entry.candidacy) < get_rank(nominee_->candidacy)) {
       nominee_ = &entry;
     }
   }

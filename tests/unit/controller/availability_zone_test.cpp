@@ -278,7 +278,7 @@ class WitnessLayoutKnownIssue : public WitnessLayout {
 // A lossy link passes the checks too often to count as unreachable, so a log stays behind it.
 TEST_F(WitnessLayoutKnownIssue, PacketLossStopsCommitsForOverFiveSeconds) {
   Duration max_gap{};
-  for (int seed = 0; seed < 100 && max_gap < 5s; ++seed) {
+  for (int seed = 0; seed < 600 && max_gap < 5s; ++seed) {
     SCOPED_TRACE(seed);
     start_layout(seed);
     get_network().lose_packets(list_members(name), list_outside_processes(), 0.4);

@@ -1,11 +1,9 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
 namespace {
 
-// Pings, heartbeats and election messages are smaller.
+// Heartbeats, and pings and election messages without padding, are smaller.
 constexpr size_t kMaxSegmentBytes = 1000;
 
 class MtuBlackHole : public ClusterFixture {
@@ -51,11 +49,8 @@ TEST_F(MtuBlackHole, SlowNetworkCausesOnlyOneResignation) {
   EXPECT_EQ(resignation_count_, 1);
 }
 
-using MtuBlackHoleKnownIssue = MtuBlackHole;
-
-TEST_F(MtuBlackHoleKnownIssue, InTwoOfFiveZonesStopsCommitsForOverFiveSeconds) {
+TEST_F(MtuBlackHole, InTwoOfFiveZonesStopsCommitsForLessThanFiveSeconds) {
   Duration max_gap{};
-  // Few seeds show it, so the search begins at a known one.
   for (uint64_t seed = 201; seed <= 440 && max_gap < 5s; ++seed) {
     SCOPED_TRACE(seed);
     start_machines(5, seed);
@@ -66,7 +61,7 @@ TEST_F(MtuBlackHoleKnownIssue, InTwoOfFiveZonesStopsCommitsForOverFiveSeconds) {
     max_gap = std::max(max_gap, run_transactions(10s));
     check_acknowledged_commits();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
+  EXPECT_LT(max_gap, 5s);
 }
 
 }  // namespace

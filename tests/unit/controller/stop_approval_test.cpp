@@ -57,6 +57,24 @@ TEST_F(StopApprovals, SpareWithAHungDiskDoesNotCount) {
   expect_only_log_zones_are_needed();
 }
 
+// A frozen file system blocks only writes.
+TEST_F(StopApprovals, SpareWithAFrozenFileSystemDoesNotCount) {
+  start_with_one_spare_log_node();
+  spare->get_device().is_control_lane_exempt_from_stalls = true;
+  spare->stall_disk(1h);
+  run_transactions(5s);
+  expect_only_log_zones_are_needed();
+}
+
+TEST_F(StopApprovals, SpareWhoseWritesFailExits) {
+  start_with_one_spare_log_node();
+  for (int index = 0; index < 500; ++index) {
+    spare->get_device().should_fail_next_write = true;
+    get_world().run_for(10ms);
+  }
+  EXPECT_GT(spare->get_start_count(), 1);
+}
+
 TEST_F(StopApprovals, SpareWithAFullDiskDoesNotCount) {
   start_with_one_spare_log_node();
   spare->get_device().capacity_bytes = spare->get_device().image.get_used_bytes() + kKibibyte;
@@ -69,6 +87,16 @@ TEST_F(StopApprovals, SpareWithABlockedPortDoesNotCount) {
   get_network().block_connections(get_other_nodes({spare}), {spare});
   run_transactions(5s);
   expect_only_log_zones_are_needed();
+}
+
+TEST_F(StopApprovals, SpareThatLosesLargePacketsDoesNotCount) {
+  start_with_one_spare_log_node();
+  get_network().limit_segment_size(*spare, 1400);
+  run_transactions(4s);
+  for (int index = 0; index < 40; ++index) {
+    run_transactions(250ms);
+    ASSERT_EQ(fetch_status().fault_tolerance->zone_count, 0);
+  }
 }
 
 TEST_F(StopApprovals, SpareThatANewControllerHasNeverSeenDoesNotCount) {

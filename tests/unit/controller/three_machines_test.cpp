@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -47,22 +45,26 @@ TEST_P(ThreeMachines, CommitWithinFiveSecondsInEachOfManyBlocks) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ThreeMachines, testing::Range<uint64_t>(1, 5));
 
-using ElectionKnownIssue = ClusterFixture;
+// The parameter says whether the controller restarts at the start of each block.
+class ManyNodesOnAMachine : public ClusterFixture, public testing::WithParamInterface<bool> {};
 
-// Nodes take turns as the controller, so each node of a machine without the link gets a term.
-TEST_F(ElectionKnownIssue, BlockOfConnectionsStopsCommitsLongerWithManyNodesOnAMachine) {
+// A term for each node of a machine without the link would take over 5 s.
+TEST_P(ManyNodesOnAMachine, BlockOfConnectionsStopsCommitsForLessThanFiveSeconds) {
   start_cluster({.machines = std::vector(3, MachineLayout(4, kAnyRole)), .coordinator_count = 3});
   Duration max_gap{};
   for (size_t index = 0; index < 12; ++index) {
     get_network().block_connections(cluster->get_machines()[index % 3].nodes,
                                     cluster->get_machines()[(index + 1 + index / 6) % 3].nodes);
+    if (GetParam()) cluster->find_role(RoleKind::controller).restart();
     max_gap = std::max(max_gap, run_transactions(15s));
     get_network().heal();
     run_transactions(5s);
   }
   check_acknowledged_commits();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
+  EXPECT_LT(max_gap, 5s);
 }
+
+INSTANTIATE_TEST_SUITE_P(Restarts, ManyNodesOnAMachine, testing::Bool());
 
 class BlockedPort : public ClusterFixture {
  protected:

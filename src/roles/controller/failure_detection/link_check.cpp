@@ -15,12 +15,13 @@ constexpr size_t kWitnessZoneCount = 3;
 // that need a node, only such a witness can show that the node is running.
 std::vector<rpc::Call<PingPeersReply>> start_witness_pings(rpc::Transport& transport,
                                                            const std::vector<NodeInfo>& nodes,
-                                                           Duration timeout) {
+                                                           Duration timeout, bool is_padded) {
   ZoneViewSet zones;
   std::vector<rpc::Call<PingPeersReply>> calls;
   for (const NodeInfo& node : nodes) {
     if (zones.size() == kWitnessZoneCount || !zones.insert(node.zone).second) continue;
-    calls.push_back(transport.call({node.address, kLinkService}, PingPeersRequest{nodes, timeout}));
+    calls.push_back(
+        transport.call({node.address, kLinkService}, PingPeersRequest{nodes, timeout, is_padded}));
   }
   return calls;
 }
@@ -68,19 +69,21 @@ std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both) 
   return blamed_nodes;
 }
 
-Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Duration timeout) {
+Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Duration timeout,
+                            bool is_padded) {
   std::vector<NodeInfo> nodes;
   std::vector<rpc::Call<PingPeersReply>> calls;
   for (const auto& [node, peers] : links) {
     nodes.push_back(node);
-    calls.push_back(transport.call({node.address, kLinkService},
-                                   PingPeersRequest{{peers.begin(), peers.end()}, timeout}));
+    calls.push_back(
+        transport.call({node.address, kLinkService},
+                       PingPeersRequest{{peers.begin(), peers.end()}, timeout, is_padded}));
   }
   std::vector<rpc::Call<PingPeersReply>> witness_calls =
-      start_witness_pings(transport, nodes, timeout);
+      start_witness_pings(transport, nodes, timeout, is_padded);
 
   // The caller's own pings tell a silent node from one that is still waiting for a peer.
-  const PingPeersReply own_pings = co_await ping_peers(transport, nodes, timeout);
+  const PingPeersReply own_pings = co_await ping_peers(transport, nodes, timeout, is_padded);
   LinkCheck check;
   check.silent_nodes.insert(own_pings.unreachable_peers.begin(), own_pings.unreachable_peers.end());
   check.is_caller_cut_off =

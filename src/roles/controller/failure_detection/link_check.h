@@ -38,6 +38,7 @@ struct LinkCheck {
 };
 
 // Makes each node ping its peers, which also opens those connections.
-Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Duration timeout);
+Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Duration timeout,
+                            bool is_padded = false);
 
 }  // namespace cirrus::controller

@@ -4,19 +4,26 @@
 
 #include "cluster/call_set.h"
 #include "cluster/link_service.h"
+#include "cluster/placement_policy.h"
 
 namespace cirrus::controller {
+namespace {
 
-Task<bool> is_cut_off_from_logs(ControllerContext context) {
-  const NodeRegistry& registry = context.registry;
-  if (context.store.get_state().generations.empty()) co_return false;
-  std::vector<NodeInfo> nodes;
-  for (const LogGroup& group : context.store.get_state().generations.back().log_groups) {
-    for (const RoleInstance& log : group.replicas) {
-      if (registry.is_alive(log.node.id))
-        nodes.push_back(registry.find_node(log.node.id)->report.node);
-    }
+// A controller has the register's list only after its first claim.
+std::vector<NodeInfo> list_coordinators(const NodeRegistry& registry) {
+  std::vector<NodeInfo> nodes = registry.get_coordinators();
+  if (!nodes.empty()) return nodes;
+  for (const auto& [id, record] : registry.get_records()) {
+    if (std::ranges::count(record.report.roles, RoleKind::coordinator, &RoleHealth::kind) > 0)
+      nodes.push_back(record.report.node);
   }
+  return nodes;
+}
+
+Task<bool> is_cut_off_from(ControllerContext context, std::vector<NodeInfo> nodes) {
+  const NodeRegistry& registry = context.registry;
+  std::erase_if(nodes, [&](const NodeInfo& node) { return !registry.is_alive(node.id); });
+  for (NodeInfo& node : nodes) node = registry.find_node(node.id)->report.node;
   const Duration timeout = context.options.link_check_timeout;
   const PingPeersReply own_pings = co_await ping_peers(context.transport, nodes, timeout);
   std::erase_if(nodes, [&](const NodeInfo& node) {
@@ -25,7 +32,7 @@ Task<bool> is_cut_off_from_logs(ControllerContext context) {
   if (nodes.empty() || own_pings.is_link_busy) co_return false;
 
   CallSet<NodeId, PingPeersReply> calls(context.runtime, timeout);
-  for (const NodeInfo& member : registry.get_coordinators()) {
+  for (const NodeInfo& member : list_coordinators(registry)) {
     if (member.id == context.node.id) continue;
     calls.add(member.id, context.transport.call({member.address, kLinkService},
                                                 PingPeersRequest{nodes, timeout}));
@@ -34,6 +41,21 @@ Task<bool> is_cut_off_from_logs(ControllerContext context) {
     if (completion->result.is_ok() && completion->result->unreachable_peers.empty()) co_return true;
   }
   co_return false;
+}
+
+}  // namespace
+
+Task<bool> is_cut_off_from_logs(ControllerContext context) {
+  std::vector<NodeInfo> nodes;
+  if (const ClusterState& state = context.store.get_state(); !state.generations.empty()) {
+    for (const LogGroup& group : state.generations.back().log_groups)
+      std::ranges::copy(list_nodes(group.replicas), std::back_inserter(nodes));
+  }
+  return is_cut_off_from(context, std::move(nodes));
+}
+
+Task<bool> is_cut_off_from_coordinators(ControllerContext context) {
+  return is_cut_off_from(context, list_coordinators(context.registry));
 }
 
 }  // namespace cirrus::controller

@@ -8,4 +8,7 @@ namespace cirrus::controller {
 // ping, but not the controller's. Another candidate could then fence them.
 Task<bool> is_cut_off_from_logs(ControllerContext context);
 
+// The same for the coordinators, whose votes a claim needs.
+Task<bool> is_cut_off_from_coordinators(ControllerContext context);
+
 }  // namespace cirrus::controller

@@ -1,5 +1,6 @@
 #include "roles/controller/failure_detection/recruit_monitor.h"
 
+#include "cluster/call_set.h"
 #include "cluster/link_service.h"
 #include "runtime/ticks.h"
 
@@ -7,6 +8,26 @@ namespace cirrus::controller {
 namespace {
 
 constexpr Duration kPingInterval = 1s;
+
+// Returns those of `nodes` with which a padded ping fails in either direction.
+Task<std::vector<NodeId>> find_broken_links(ControllerContext context,
+                                            std::vector<NodeInfo> nodes) {
+  const PingPeersRequest request{{context.node}, context.options.max_failure_timeout, true};
+  CallSet<NodeId, PingPeersReply> calls(context.runtime, 2 * request.timeout);
+  for (const NodeInfo& node : nodes) {
+    calls.add(node.id, context.transport.call({node.address, kLinkService}, request));
+  }
+  PingPeersReply own_pings =
+      co_await ping_peers(context.transport, nodes, request.timeout, request.is_padded);
+  std::vector<NodeId> failed_nodes;
+  if (!own_pings.is_link_busy) failed_nodes = std::move(own_pings.unreachable_peers);
+  while (const auto completion = co_await calls.read_next()) {
+    const auto& [node, reply] = *completion;
+    if (reply.is_ok() && !reply->unreachable_peers.empty() && !reply->is_link_busy)
+      failed_nodes.push_back(node);
+  }
+  co_return failed_nodes;
+}
 
 }  // namespace
 
@@ -20,9 +41,8 @@ Task<> monitor_recruits(ControllerContext context) {
       if (registry.is_alive(record) && (capabilities.log || capabilities.stateless))
         nodes.push_back(record.report.node);
     }
-    const PingPeersReply reply =
-        co_await ping_peers(context.transport, nodes, context.options.max_failure_timeout);
-    if (!reply.is_link_busy) registry.set_unanswering_nodes(reply.unreachable_peers);
+    const std::vector<NodeId> failed_nodes = co_await find_broken_links(context, std::move(nodes));
+    for (const NodeId node : failed_nodes) registry.record_failed_ping(node);
   }
 }
 

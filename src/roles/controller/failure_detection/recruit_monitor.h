@@ -4,8 +4,8 @@
 
 namespace cirrus::controller {
 
-// Pings the live nodes that accept logs or stateless roles, and records those that do not answer.
-// Heartbeats show only the other direction, and a recovery needs both. Never returns.
+// Tests the links to and from the live nodes that accept logs or stateless roles, and records the
+// failures. Heartbeats are small and go one way, but a recruitment needs more. Never returns.
 Task<> monitor_recruits(ControllerContext context);
 
 }  // namespace cirrus::controller

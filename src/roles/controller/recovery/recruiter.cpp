@@ -97,10 +97,11 @@ Task<Result<GenerationRoles>> Recruiter::select_roles(ClusterConfiguration confi
       apply_backoff(context_.options.link_check_timeout, link_failure_count_ / 3);
   std::optional<LinkCheck> check;
   std::optional<std::set<NodeId>> lost_nodes;
-  co_await race(
-      store_result(check_links(context_.transport, list_needed_links(*roles), timeout), check),
-      store_result(wait_for_lost_nodes(*roles), lost_nodes),
-      wait_for_fitter_nodes(*roles, configuration));
+  co_await race(store_result(check_links(context_.transport, list_needed_links(*roles), timeout,
+                                         /*is_padded=*/true),
+                             check),
+                store_result(wait_for_lost_nodes(*roles), lost_nodes),
+                wait_for_fitter_nodes(*roles, configuration));
   if (!check.has_value() && !lost_nodes.has_value()) co_return co_await select_roles(configuration);
   const auto is_late = [&](NodeId node) {
     return context_.registry.is_in_late_availability_zone(node);
