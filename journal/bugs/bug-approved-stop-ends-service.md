@@ -8,6 +8,7 @@
   `check_service_without()` and the drain's blockers all derive from that list. The controller reports which nodes lack log space or a link, and pings the recruits once a second for that.
 - **Second find:** A model that tested the fix froze the file system of the spare, or made it read-only (`failed_spare_disk_is_counted`). Its only write was a speed probe, whose lane
   no report covered and whose error was dropped. A spare now probes on the lane of the commit path, and three failed probes end the node.
+  It also creates a file every 5 s, and reports no free space if it lacks inodes or quota for that.
 - **Third find:** The same model dropped the spare's large packets (`spare_without_large_packets_is_counted`). The pings are now padded, go both ways, and a failure counts for 10 s.
 - **Cost:** A cluster of more than three zones, of which only three accept logs, gets no log zone approved; before, `/safe-to-stop` gave 200. A fault is known only after about 3 s.
   Four machines of which one is dead and forgotten count as three zones, so a stop is approved with the sentence that transactions pause.

@@ -101,6 +101,18 @@ void Campaign::update(const VoteCounter& counter, Instant now) {
     CIRRUS_PROBE("a controller loses the majority of the coordinators");
     end_term();
   }
+  follow_minority(counter, now);
+}
+
+// Behind a cut link, a node may hear too few of the coordinators that have elected a controller,
+// which may need that node.
+void Campaign::follow_minority(const VoteCounter& counter, Instant now) {
+  if (is_elected() || counter.find_majority_nominee().has_value())
+    return minority_start_time_.reset();
+  if (!minority_start_time_.has_value()) minority_start_time_ = now;
+  if (now - *minority_start_time_ < lease_ / 2) return;
+  const std::optional<Candidacy> controller = counter.find_likely_controller();
+  if (controller.has_value() && controller->address != candidacy_.address) controller_ = controller;
 }
 
 // A candidate that reaches only a minority could keep its votes from one that can win.

@@ -30,7 +30,8 @@ class Campaign {
 
   bool is_elected() const { return candidacy_.is_elected; }
 
-  // The last candidacy that a majority reported as elected; the node's own during its term.
+  // The last candidacy that a majority reported as elected, or that any coordinator did after half
+  // a lease without a majority; the node's own during its term.
   const std::optional<Candidacy>& get_controller() const { return controller_; }
 
  private:
@@ -38,6 +39,7 @@ class Campaign {
   void record_resignation(Instant now);
   void update_resignation_penalty(Instant now);
   void end_split_vote(const VoteCounter& counter, Instant now);
+  void follow_minority(const VoteCounter& counter, Instant now);
   void observe_membership(const VoteCounter& counter, Instant now);
 
   Random& random_;
@@ -52,6 +54,7 @@ class Campaign {
   Instant last_majority_time_;
   std::optional<Instant> resignation_expiry_time_;
   std::optional<Instant> split_start_time_;
+  std::optional<Instant> minority_start_time_;  // Since when no nominee has had a majority.
   Instant earliest_term_time_;
 };
 

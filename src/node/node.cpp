@@ -359,6 +359,7 @@ class Node {
       report.unconfirmed_team = log_host_->get_unconfirmed_team();
     }
     resources_.fill_report(report);
+    if (speed_.has_value() && speed_->is_creation_refused()) report.disk_space.available_bytes = 0;
     return report;
   }
 

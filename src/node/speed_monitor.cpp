@@ -14,6 +14,7 @@ constexpr Duration kCoordinatorProbeInterval = 5s;
 constexpr int kMaxWriteAttemptCount = 3;
 constexpr Duration kWriteRetryDelay = 500ms;
 constexpr const char* kProbeFileName = "speed-probe";
+constexpr const char* kTemporaryFileName = "space-probe";
 constexpr size_t kProbeFileBytes = 4 * kKibibyte;
 
 // A probe starts while the process has a CPU, so it misses the time that a hypervisor withholds. A
@@ -39,6 +40,16 @@ Status write_probe_file(FileSystem& file_system) {
   return (*file)->write_durably(0, Bytes(kProbeFileBytes, '\0'));
 }
 
+// A new log needs inodes and quota, which the free bytes do not show.
+Status create_temporary_file(FileSystem& file_system) {
+  const Result<std::unique_ptr<File>> file =
+      file_system.open_file(kTemporaryFileName, OpenMode::truncate);
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Status status = (*file)->write(0, Bytes(kProbeFileBytes, '\0'));
+  CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(kTemporaryFileName));
+  return status;
+}
+
 bool has_open_log(const ClusterView* view, NodeId node) {
   return view != nullptr &&
          std::ranges::any_of(view->get_generation().log_groups, [&](const LogGroup& group) {
@@ -51,7 +62,10 @@ bool has_open_log(const ClusterView* view, NodeId node) {
 SpeedMonitor::SpeedMonitor(RoleContext context, NodeCapabilities capabilities)
     : context_(context), tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(probe_coordinator_disk(capabilities.stateless && !capabilities.log));
-  if (capabilities.log) tasks_.spawn(probe_disk());
+  if (capabilities.log) {
+    tasks_.spawn(probe_disk());
+    tasks_.spawn(probe_file_creation());
+  }
   if (capabilities.log || capabilities.stateless) {
     tasks_.spawn(probe_cpu());
     tasks_.spawn(probe_network());
@@ -116,7 +130,23 @@ Task<> SpeedMonitor::probe_disk() {
   }
 }
 
-// The same for an idle coordinator, and with `is_recruit` for any node that may get a role.
+Task<> SpeedMonitor::probe_file_creation() {
+  Disk& disk = context_.runtime.get_disk();
+  while (true) {
+    co_await sleep_until_tick(context_.runtime,
+                              is_creation_refused_ ? kProbeInterval : kCoordinatorProbeInterval);
+    Status status;
+    if (!has_open_log(context_.views.get().get(), context_.node.id)) {
+      const Future<Status> creation = disk.run(
+          DiskLane::log_background,
+          [&file_system = disk.get_file_system()] { return create_temporary_file(file_system); });
+      status = co_await creation;
+    }
+    is_creation_refused_ = status.has_error(ErrorCode::disk_full);
+  }
+}
+
+// An idle coordinator writes nothing either. With `is_recruit`, the node may get a stateless role.
 Task<> SpeedMonitor::probe_coordinator_disk(bool is_recruit) {
   while (true) {
     co_await sleep_until_tick(context_.runtime, kCoordinatorProbeInterval);

@@ -15,6 +15,9 @@ class SpeedMonitor {
 
   ProbeTimes get_probe_times() const;
 
+  // Whether the node is a spare for logs, and its disk has no room for a new file.
+  bool is_creation_refused() const { return is_creation_refused_; }
+
  private:
   class SlidingMedian {
    public:
@@ -36,12 +39,14 @@ class SpeedMonitor {
   Task<> probe_network();
   Task<Status> run_write_probe(DiskLane lane);
   Task<> probe_disk();
+  Task<> probe_file_creation();
   Task<> probe_coordinator_disk(bool is_recruit);
 
   RoleContext context_;
   SlidingMedian computations_;
   SlidingMedian round_trips_;
   SlidingMedian durable_writes_;
+  bool is_creation_refused_ = false;
   TaskGroup tasks_;
 };
 

@@ -191,11 +191,16 @@ Task<> Channel::transfer_locally(Channel& peer) {
 
 Task<> Channel::read_frames(Connection& connection) {
   bool is_socket_empty = false;
+  bool has_partial_frame = false;
   while (true) {
     const Result<size_t> dispatched = dispatch_frames({input_.data(), input_size_});
     if (!dispatched.is_ok()) co_return refuse_input(connection, dispatched.get_error());
     consume_input(*dispatched);
-    if (input_size_ > 0) has_incomplete_frame_.notify_all();
+    if (input_size_ > 0) {
+      has_incomplete_frame_.notify_all();
+      handle_partial_frame(*dispatched > 0 || !has_partial_frame);
+    }
+    has_partial_frame = input_size_ > 0;
 
     while (should_pause_input()) co_await output_drained_.wait();
     // A peer that keeps the socket full gets one buffer per turn, so others are served too.

@@ -159,6 +159,8 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   virtual bool has_open_calls() const = 0;
   virtual size_t get_max_input_frame_bytes() const { return options_.max_frame_bytes; }
   virtual bool should_pause_input() const { return false; }
+  // Called after each read that ends within a frame. `is_new` says that it has begun that frame.
+  virtual void handle_partial_frame(bool /*is_new*/) {}
   virtual void handle_buffer_growth(size_t /*byte_count*/) {}
 
   // Frees the buffers of a closed channel, which its ReplyHandles may keep alive.

@@ -316,6 +316,15 @@ Status ServerChannel::admit_client_request(const Handler& handler, size_t payloa
   return {};
 }
 
+// The peer's ping waits behind a large frame, whose progress its socket buffer hides.
+void ServerChannel::handle_partial_frame(bool is_new) {
+  const Instant now = runtime_.get_time();
+  if (is_new) last_progress_report_time_ = now;
+  if (now - last_progress_report_time_ < options_.silence_timeout / 3) return;
+  last_progress_report_time_ = now;
+  send_frame(FrameKind::pong, 0);
+}
+
 void ServerChannel::handle_buffer_growth(size_t byte_count) {
   if (is_client_) limiter_.record_allocation(byte_count);
 }

@@ -121,6 +121,7 @@ class ServerChannel final : public Channel {
   void handle_close(const Error& error) override;
   size_t get_max_input_frame_bytes() const override;
   bool should_pause_input() const override;
+  void handle_partial_frame(bool is_new) override;
   void handle_buffer_growth(size_t byte_count) override;
   Status deliver_request(const Frame& frame);
   Status record_peer_instance(const Frame& frame);
@@ -139,6 +140,7 @@ class ServerChannel final : public Channel {
   Principal principal_;
   std::optional<CredentialId> credential_id_;
   const HandshakeQueue::Ticket* handshake_ticket_ = nullptr;  // Only during the handshake.
+  Instant last_progress_report_time_;
   uint32_t peer_wire_version_ = kNewestWireVersion;
   uint64_t peer_instance_id_ = 0;
   std::optional<uint64_t> peer_restore_id_;

@@ -54,7 +54,7 @@ bool run_without_faults(FaultContext& context, Violations& violations) {
   constexpr int kAddedMachineCount = 3;
   constexpr Duration kAdditionInterval = 8s;
   for (int index = 0; index < kAddedMachineCount; ++index) {
-    context.cluster.add_machine({context.random.draw_boolean() ? kStatelessOnly : kLogOnly});
+    context.cluster.add_machine(context.cluster.get_machines().front().layout);
     context.world.run_for(kAdditionInterval);
   }
   const Duration duration = kAddedMachineCount * kAdditionInterval;

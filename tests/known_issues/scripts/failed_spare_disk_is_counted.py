@@ -1,9 +1,9 @@
 """/safe-to-stop, `status` and `maintenance` count an idle log node whose disk accepts no write.
 
 Trigger: nine zones, of which four accept logs. The ext4 file system of the idle log node is frozen
-(FAULT=frozen, the default), or turns read-only after an error (FAULT=read_only). 20 s later a zone
-with a log is approved, and stopped with SIGTERM. CONTROL=1 leaves the file system working.
-Needs root and a loop device.
+(FAULT=frozen, the default), turns read-only after an error (FAULT=read_only), or has no free inode
+(FAULT=no_inodes). 20 s later a zone with a log is approved, and stopped with SIGTERM. CONTROL=1
+leaves the file system working. Needs root and a loop device.
 """
 
 import ctypes
@@ -55,7 +55,9 @@ def run_test(cluster: Cluster) -> Outcome:
     image, mount_point = cluster.directory / "disk.img", cluster.get_data_directory(SPARE_INDEX)
     mount_point.mkdir()
     run_program("truncate", "--size", "8G", image)
-    run_program("mkfs.ext4", "-q", "-E", "lazy_itable_init=1,lazy_journal_init=1", image)
+    run_program(
+        "mkfs.ext4", "-q", "-N", 1024, "-E", "lazy_itable_init=1,lazy_journal_init=1", image
+    )
     run_program("mount", "-o", "loop,noinit_itable,errors=remount-ro", image, mount_point)
     try:
         (mount_point / "lost+found").rmdir()
@@ -72,6 +74,9 @@ def run_test(cluster: Cluster) -> Outcome:
             raise RuntimeError(f"expected no roles on node {SPARE_INDEX}, got {roles}")
         if not IS_CONTROL and FAULT == "frozen":
             run_program("fsfreeze", "--freeze", mount_point)
+        elif not IS_CONTROL and FAULT == "no_inodes":
+            for file_index in range(os.statvfs(mount_point).f_ffree):
+                (mount_point / f"other-{file_index}").touch()
         elif not IS_CONTROL:
             run_program("mount", "-o", "remount,abort", mount_point)
         return test_approved_stop(cluster, fleet)

@@ -82,6 +82,14 @@ TEST_F(StopApprovals, SpareWithAFullDiskDoesNotCount) {
   expect_only_log_zones_are_needed();
 }
 
+TEST_F(StopApprovals, SpareWithoutRoomForAFileDoesNotCount) {
+  start_with_one_spare_log_node();
+  spare->get_device().is_capacity_hidden = true;
+  spare->get_device().capacity_bytes = spare->get_device().image.get_used_bytes();
+  run_transactions(6s);
+  expect_only_log_zones_are_needed();
+}
+
 TEST_F(StopApprovals, SpareWithABlockedPortDoesNotCount) {
   start_with_one_spare_log_node();
   get_network().block_connections(get_other_nodes({spare}), {spare});
@@ -145,6 +153,22 @@ TEST_F(StopApprovals, DamagedTeammateCountsDuringAMaintenance) {
     if (node.report.node.id == teammate) node.report.storage->is_damaged = true;
   }
   EXPECT_FALSE(check_node_may_stop(assess_controller_status(controller), member).is_ok());
+}
+
+// Both ends of the cut then hear only two of four coordinators.
+TEST_F(StopApprovals, ControllerStopsBesideACutLink) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.machines = std::vector(4, MachineLayout{kAnyRole}), .coordinator_count = 4},
+                  seed);
+    Process& first_controller = cluster->find_role(RoleKind::controller);
+    const ProcessList others = get_other_nodes({&first_controller});
+    get_network().partition({others[seed % 3]}, {others[(seed + 1) % 3]});
+    run_transactions(15s);
+    ASSERT_TRUE(call_controller(CheckStopRequest{get_node_info(first_controller)}).is_ok());
+    seed % 2 == 0 ? first_controller.crash() : first_controller.lose_power();
+    EXPECT_LT(run_transactions(5s), 5s);
+  }
 }
 
 TEST_F(StopApprovals, ThreeZonesGetOneApprovedWithAPause) {

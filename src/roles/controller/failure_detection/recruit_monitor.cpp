@@ -8,6 +8,9 @@ namespace cirrus::controller {
 namespace {
 
 constexpr Duration kPingInterval = 1s;
+// Until then, a connection to the node may still be in the backoff of the fault that has just
+// ended.
+constexpr Duration kMinSessionAge = 2s;
 
 // Returns those of `nodes` with which a padded ping fails in either direction.
 Task<std::vector<NodeId>> find_broken_links(ControllerContext context,
@@ -38,8 +41,10 @@ Task<> monitor_recruits(ControllerContext context) {
     std::vector<NodeInfo> nodes;
     for (const auto& [id, record] : registry.get_records()) {
       const NodeCapabilities& capabilities = record.report.capabilities;
-      if (registry.is_alive(record) && (capabilities.log || capabilities.stateless))
+      if (registry.is_alive(record) && (capabilities.log || capabilities.stateless) &&
+          registry.get_clock() - record.registration_time >= kMinSessionAge) {
         nodes.push_back(record.report.node);
+      }
     }
     const std::vector<NodeId> failed_nodes = co_await find_broken_links(context, std::move(nodes));
     for (const NodeId node : failed_nodes) registry.record_failed_ping(node);
