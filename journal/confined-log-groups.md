@@ -26,4 +26,4 @@ The recruiter asserts that the logs that it starts are those that have passed th
 
 ## Cost
 
-With logs in only two availability zones, a partial fault of one costs the two checks, and they may not conclude while its link merely loses packets. That is open: with 40% loss, commits stopped for 8.3 s in a simulated run (`WitnessLayoutKnownIssue.*`).
+With logs in only two availability zones, a partial fault of one costs the two checks, and they may not conclude while its link merely loses packets. That is open: with 40% loss, commits stopped for 8.3 s in a simulated run (`WitnessLayoutKnownIssue.*`). In 100 further simulated runs, 2 gaps exceeded 5 s (5.6 s at most). In both, a controller behind the lossy link kept its term for 3 s, and its successors recruited there again.

@@ -45,7 +45,7 @@ Status create_temporary_file(FileSystem& file_system) {
   const Result<std::unique_ptr<File>> file =
       file_system.open_file(kTemporaryFileName, OpenMode::truncate);
   CIRRUS_RETURN_IF_ERROR(file);
-  const Status status = (*file)->write(0, Bytes(kProbeFileBytes, '\0'));
+  Status status = (*file)->write(0, Bytes(kProbeFileBytes, '\0'));
   CIRRUS_RETURN_IF_ERROR(file_system.remove_recursively(kTemporaryFileName));
   return status;
 }
