@@ -1,6 +1,5 @@
 // Two histories have served, because disks were restored without `cirruskv mark-restored`.
 
-#include "protocol/view_messages.h"
 #include "unit/controller/restore_plan.h"
 #include "unit/controller/single_history_fixture.h"
 #include "unit/quarantined_files.h"
@@ -121,23 +120,7 @@ class ForkWait : public ForkedHistory {
     ASSERT_NO_FATAL_FAILURE(replace_all_machines());
     ASSERT_NO_FATAL_FAILURE(restore_and_commit());
     resume_late_nodes();
-    relay_late_heartbeat();
     expect_both_histories_to_wait();
-  }
-
-  // The histories share no coordinator. They meet if a late node that has lost its controller
-  // relays a heartbeat through a restored one, which it chooses at random or not at all.
-  void relay_late_heartbeat() {
-    RelayRequest request{{describe_node(*late_nodes[0]).report}};
-    // The first heartbeat only fetches a token.
-    for (int index = 0; index < 2; ++index) {
-      auto call =
-          cluster->get_transport().call({coordinators[0]->get_address(), kRelayService}, request);
-      const Result<RelayReply> reply = cluster->run(make_task<Result<RelayReply>>(std::move(call)));
-      ASSERT_TRUE(reply.is_ok());
-      request.heartbeat.token = reply->receipt.value_or(RelayReceipt()).next_token;
-    }
-    get_world().run_for(10s);
   }
 };
 

@@ -49,6 +49,7 @@ HistoryGuard::HistoryGuard(const ControllerContext& context, const ViewPublisher
   tasks_.spawn(monitor_nodes());
   tasks_.spawn(inform_superseded_coordinators());
   tasks_.spawn(report_forks());
+  tasks_.spawn(look_for_restored_coordinators());
 }
 
 void HistoryGuard::add_handlers(rpc::Service& service) {
@@ -329,14 +330,31 @@ Task<> HistoryGuard::report_forks() {
   while (true) {
     co_await sleep_for(kInformInterval);
     const std::vector<Address>& nodes = context_.store.get_state().conflicting_coordinators;
-    if (nodes.empty()) continue;
-    const Result<DescribeNodeReply> description = co_await describe_node(nodes.front());
-    if (!description.is_ok() || !description->view.has_value()) continue;
-    auto call = context_.transport.call({description->view->controller, kControllerService},
-                                        ReportForkRequest{context_.node.address});
     // The next iteration repeats a report that fails.
-    static_cast<void>(co_await call.get_result(kInformInterval));
+    if (!nodes.empty()) co_await report_fork(nodes.front());
   }
+}
+
+// Snapshots of the former coordinators may have begun to serve while this history was down. The two
+// histories share no coordinator, so nothing else makes them meet.
+Task<> HistoryGuard::look_for_restored_coordinators() {
+  do {
+    co_await sleep_for(kInformInterval);
+  } while (publisher_.get_view() == nullptr);
+  std::set<Address> addresses(context_.store.get_state().former_coordinators.begin(),
+                              context_.store.get_state().former_coordinators.end());
+  for (const auto& [id, record] : context_.registry.get_records()) {
+    if (context_.registry.is_alive(record)) addresses.erase(record.report.node.address);
+  }
+  for (const Address& address : addresses) tasks_.spawn(report_fork(address));
+}
+
+Task<> HistoryGuard::report_fork(Address address) {
+  const Result<DescribeNodeReply> description = co_await describe_node(std::move(address));
+  if (!description.is_ok() || !description->view.has_value()) co_return;
+  auto call = context_.transport.call({description->view->controller, kControllerService},
+                                      ReportForkRequest{context_.node.address});
+  static_cast<void>(co_await call.get_result(kInformInterval));
 }
 
 Task<Result<rpc::Empty>> HistoryGuard::handle_report_fork(ReportForkRequest request) {

@@ -63,6 +63,9 @@ class HistoryGuard {
   Task<bool> inform_coordinator(NodeInfo node, RegisterValue value);
   // Otherwise the history whose nodes never register with this controller would serve on.
   Task<> report_forks();
+  Task<> look_for_restored_coordinators();
+  // Makes the controller of the node at `address` examine this node.
+  Task<> report_fork(Address address);
   Task<Result<rpc::Empty>> handle_report_fork(ReportForkRequest request);
   Task<Result<DescribeNodeReply>> describe_node(Address address);
   Task<> examine_node(Address address);
