@@ -67,7 +67,13 @@ TEST_F(StatusAccuracy, RecoveryDurationIgnoresATermBeforeThePublishedGeneration)
   get_network().heal();
   for (int count = 0; count < 50; ++count) {
     get_world().run_for(40ms);
-    ASSERT_LT(fetch_recovery().duration, 60s);
+    // A blocked controller may resign for the returning node, whose term can begin 0.5 s later.
+    ClusterStatus status = fetch_status();
+    if (!status.controller.has_value()) {
+      get_world().run_for(500ms);
+      status = fetch_status();
+    }
+    ASSERT_LT(status.controller.value().recovery.duration, 60s);
   }
 }
 

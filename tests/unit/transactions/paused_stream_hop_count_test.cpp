@@ -55,7 +55,8 @@ class StreamHopCount : public TransactionFixture, public testing::WithParamInter
     Transaction transaction(database_);
     Watch watch = transaction.watch("watched");
     EXPECT_EQ(get_outcome_name(co_await transaction.commit()), "ok");
-    co_await sleep_for(130ms);
+    // A fixed delay would lock the change to one phase of the other writer's commits.
+    co_await sleep_for(world_.get_random().draw_duration(130ms, 160ms));
     EXPECT_EQ(get_outcome_name(co_await write_value("watched", serialize(++change_count_))), "ok");
     const Duration start_time = world_.get_time();
     EXPECT_EQ(get_outcome_name(co_await watch.wait_for_change()), "ok");
