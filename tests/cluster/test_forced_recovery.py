@@ -11,6 +11,11 @@ import pytest
 from harness import make_command, wait_until
 
 
+def copy_running_node(source, destination):
+    """The node may rename a temporary file during the copy."""
+    shutil.copytree(source, destination, ignore=shutil.ignore_patterns("*.tmp"))
+
+
 def run_shell(cluster, tenant, script):
     return cluster.run("shell", "--tenant", tenant, "--execute", script).stdout
 
@@ -40,7 +45,7 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(
     run_shell(cluster, "default", "set early before-the-copy")
     cluster.run("tenant", "create", "recovered-files")
     logs = cluster.find_nodes("log")
-    shutil.copytree(cluster.directory / logs[0], tmp_path / "old-log")
+    copy_running_node(cluster.directory / logs[0], tmp_path / "old-log")
     cluster.run("tenant", "create", "late")
     # The read proves that a storage node has the commit.
     run_shell(cluster, "late", "set key after-the-copy; get key")
@@ -152,7 +157,7 @@ def test_listing_a_loss_beside_an_old_log_gives_up_no_log(make_cluster, tmp_path
     cluster.wait_until_healthy()
     logs = cluster.find_nodes("log")
     names = logs + cluster.find_nodes("storage")
-    shutil.copytree(cluster.directory / logs[0], tmp_path / "old-log")
+    copy_running_node(cluster.directory / logs[0], tmp_path / "old-log")
     cluster.run("tenant", "create", "late")
     run_shell(cluster, "late", "set key acknowledged")
 
@@ -207,7 +212,7 @@ def test_listing_names_the_tenant_that_old_disks_remove(make_cluster, tmp_path):
     cluster.wait_until_healthy()
     names = cluster.find_nodes("log") + cluster.find_nodes("storage")
     for name in names:
-        shutil.copytree(cluster.directory / name, tmp_path / f"old-{name}")
+        copy_running_node(cluster.directory / name, tmp_path / f"old-{name}")
     cluster.run("tenant", "create", "late")
     run_shell(cluster, "late", "set key acknowledged")
 

@@ -179,10 +179,15 @@ def start_late_node(small_cluster, tmp_path):
         process.wait()
 
 
-def test_fenced_node_reports_its_fence_at_the_health_endpoint(small_cluster, start_late_node):
+def test_fenced_node_reports_its_fence_at_the_health_endpoint(
+    small_cluster, start_late_node, tmp_path
+):
     take_snapshots(small_cluster, small_cluster.get_node_names())
     process, port = start_late_node()
     wait_until(lambda: request_page(port, "/health")[0] == 200, "a healthy late node")
+    # The node is healthy before it has stored its first view, which names the zones.
+    zone = small_cluster.get_node_names()[0].encode()
+    wait_until(lambda: zone in (tmp_path / "late/data/identity").read_bytes(), "a stored view")
     process.terminate()
     process.wait()
     restore_snapshots(small_cluster)

@@ -91,7 +91,13 @@ Task<Result<TenantSizesReply>> TenantSizeMonitor::handle_find_largest(
 
 Task<TenantSizesReply> TenantSizeMonitor::describe_sizes(std::set<TenantId> tenants,
                                                          size_t max_count) {
-  const TenantMeasurements measurements = co_await measure_tenants(context_, std::move(tenants));
+  TenantMeasurements estimates = co_await measure_tenants(context_, std::move(tenants));
+  // A size must agree with the verdict on the tenant's quota.
+  TenantMeasurements confirmed = estimates;
+  TenantMeasurements measurements = co_await measure_tenants(
+      context_, planner_.take_unconfirmed_tenants(get_metadata(), confirmed),
+      GrowthPlanner::kMaxExactBytes);
+  measurements.merge(estimates);
   TenantSizesReply reply;
   for (const auto& [id, byte_counts] : measurements) {
     const TenantInfo* tenant = get_metadata().find_tenant(id);
