@@ -21,6 +21,8 @@ None of the rejected ones was built.
 
 - The first plan rescanned after every recovery that is not provably lossless. That includes each restart of all nodes. The index now stores the last version that it has read, and rescans only if that is lost.
 - A record's `scan_key` had an empty key as its default. An absent field decodes as the default, so every restart rescanned. All scenarios passed; only the test that counts examined rows failed.
+- On a full disk, sweeps dropped all renewed entries for a scan that itself waited for the disk, so those keys stayed (`full_disk_drops_deadline_entries`, found by a model that tested this fix). The memory now keeps near entries,
+  and a scan looks for them; `ARenewedKeyExpiresWhileFullDisksRefuseTheEntriesOfOthers` shows it.
 
 ## Measurements
 

@@ -79,6 +79,30 @@ TEST_P(ManyDeadlines, TheEntriesOfClearedRowsDoNotAccumulate) {
   }
 }
 
+TEST_P(ManyDeadlines, ARenewedKeyExpiresWhileFullDisksRefuseTheEntriesOfOthers) {
+  const Duration start_time = world_.get_time();
+  for (const Duration time_to_live : {30s, 45s}) set_expiring("session", time_to_live);
+  for (size_t count = 0; count < 30; ++count) {
+    for (const Duration time_to_live : {Duration(20s), Duration(24h)}) {
+      commit_writes([&](Transaction& transaction) {
+        transaction.set_time_to_live(time_to_live);
+        for (size_t index = 0; index < 1000; ++index) {
+          transaction.set(fmt::format("row/{}/{}", count, index), "");
+        }
+      });
+    }
+    world_.run_for(50ms);
+  }
+  run_until_time(start_time + 18s);
+  for (Process* node : cluster_.find_roles(RoleKind::storage)) {
+    node->get_device().capacity_bytes = node->get_device().image.get_used_bytes();
+  }
+  run_until_time(start_time + 44s);
+  EXPECT_TRUE(has_key("session"));
+  run_until_time(start_time + 47s);
+  EXPECT_FALSE(has_key("session"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Engines, ManyDeadlines,
                          testing::Values(EngineKind::native, EngineKind::rocksdb),
                          [](const auto& test) {

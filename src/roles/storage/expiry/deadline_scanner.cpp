@@ -20,7 +20,21 @@ constexpr Duration kMaxPause = 200ms;
 constexpr size_t kEstimatesPerJob = 32;
 constexpr Duration kEstimateInterval = 10ms;
 
+constexpr Duration kMaxNearDelay = 10min;
+
+bool are_entries_blocked(const ReplicaState& state) {
+  return state.memory.is_batch_awaiting_space() && state.memory.has_deadline_backlog();
+}
+
 }  // namespace
+
+bool can_hold_deadline(const ReplicaState& state, Duration delay) {
+  if (!are_entries_blocked(state)) return true;
+  const double free_share =
+      1 - 2 * static_cast<double>(state.deadlines.get_pending_bytes()) /
+              static_cast<double>(state.memory.get_budget().get_batch_bytes());
+  return free_share > 0 && to_seconds(delay) < free_share * free_share * to_seconds(kMaxNearDelay);
+}
 
 DeadlineScanner::DeadlineScanner(ReplicaState& state, RowReader& reader)
     : state_(state), reader_(reader), tasks_(state.get_runtime().get_scheduler()) {
@@ -65,7 +79,9 @@ Task<> DeadlineScanner::scan_tenants() {
   const std::set<TenantId>& tenants = state_.deadlines.get_scanning_tenants();
   for (TenantId tenant = 0;;) {
     co_await wait_until_expiry_is_used();
-    if (tenants.empty() || state_.memory.has_deadline_backlog() ||
+    const bool is_blocked = are_entries_blocked(state_);
+    if (!is_blocked) near_scan_keys_.clear();
+    if (tenants.empty() || (state_.memory.has_deadline_backlog() && !is_blocked) ||
         state_.termination.is_stranded()) {
       co_await sleep_for(kPollInterval);
       continue;
@@ -73,7 +89,9 @@ Task<> DeadlineScanner::scan_tenants() {
     const auto next = tenants.upper_bound(tenant);
     tenant = next == tenants.end() ? *tenants.begin() : *next;
     const Instant start_time = state_.get_runtime().get_time();
-    const Result<size_t> byte_count = co_await scan_next_rows(tenant);
+    Task<Result<size_t>> step =
+        is_blocked ? scan_for_near_deadlines(tenant) : scan_next_rows(tenant);
+    const Result<size_t> byte_count = co_await std::move(step);
     const Duration paced_delay =
         byte_count.is_ok() ? from_seconds(static_cast<double>(*byte_count) / kScanBytesPerSecond)
                            : kPollInterval;
@@ -92,10 +110,38 @@ Task<Version> DeadlineScanner::wait_for_scan_version() {
   co_return state_.versions.get_committed();
 }
 
-// The fetch of an incomplete range adds the entries of its rows.
 Task<Result<size_t>> DeadlineScanner::scan_next_rows(TenantId tenant) {
   DeadlineIndex& index = state_.deadlines;
-  const KeyRange range = index.begin_scan_step(tenant);
+  const auto add_entry = [&](BytesView key, UnixTime deadline) {
+    if (index.is_tracked(tenant)) index.add_key(key, deadline);
+  };
+  const Result<ScanStep> step = co_await read_deadlines(index.begin_scan_step(tenant), add_entry);
+  CIRRUS_CO_RETURN_IF_ERROR(step);
+  index.end_scan_step(tenant, step->next_key);
+  co_return step->byte_count;
+}
+
+// It leaves the tenant's scan where it is, so that one adds the other entries later.
+Task<Result<size_t>> DeadlineScanner::scan_for_near_deadlines(TenantId tenant) {
+  CIRRUS_PROBE("a scan finds near deadlines while the disk is full");
+  const std::optional<TimeBounds> now = state_.clock.find_time();
+  if (!now.has_value()) co_return Error{ErrorCode::unavailable, {}};
+  const auto add_near_entry = [&](BytesView key, UnixTime deadline) {
+    if (state_.deadlines.is_tracked(tenant) &&
+        can_hold_deadline(state_, deadline - now->earliest)) {
+      state_.deadlines.add_key(key, deadline);
+    }
+  };
+  const Result<ScanStep> step = co_await read_deadlines(
+      make_absolute_range(tenant, near_scan_keys_[tenant], kUserKeyEnd), add_near_entry);
+  CIRRUS_CO_RETURN_IF_ERROR(step);
+  near_scan_keys_[tenant] = step->next_key.has_value() ? get_relative_key(*step->next_key) : "";
+  co_return step->byte_count;
+}
+
+// Visits the first rows of `range`. The fetch of an incomplete range adds the entries of its rows.
+Task<Result<DeadlineScanner::ScanStep>> DeadlineScanner::read_deadlines(KeyRange range,
+                                                                        DeadlineVisitor visit) {
   const Version version = co_await wait_for_scan_version();
   // Fails if the shards of the version are no longer known.
   CIRRUS_CO_RETURN_IF_ERROR(state_.check_readable({}, {}, version));
@@ -110,7 +156,7 @@ Task<Result<size_t>> DeadlineScanner::scan_next_rows(TenantId tenant) {
       last_key = key;
       byte_count += kRowAllowanceBytes + key.size() + stored_value.size();
       const UnixTime deadline = StoredValue::decode(stored_value).deadline;
-      if (deadline != kNoDeadline && index.is_tracked(tenant)) index.add_key(key, deadline);
+      if (deadline != kNoDeadline) visit(key, deadline);
       return true;
     };
     RangeScan scan{part->range, {version, true}, kStepLimits, false, /*bypasses_cache=*/true};
@@ -121,8 +167,7 @@ Task<Result<size_t>> DeadlineScanner::scan_next_rows(TenantId tenant) {
     if (*next_key >= range.end) next_key.reset();
   }
   state_.record_deadline_read(version);
-  index.end_scan_step(tenant, next_key);
-  co_return byte_count;
+  co_return ScanStep{byte_count, std::move(next_key)};
 }
 
 // The outdated entries of a smaller queue are not worth a rebuild.

@@ -230,8 +230,8 @@ Task<> ExpirySweeper::sweep_keys(Sweep& sweep, std::vector<Bytes> keys, uint32_t
 // Entries that a full disk cannot take would fill the memory, and stop the stream.
 void ExpirySweeper::return_key(const Sweep& sweep, BytesView key, UnixTime time) {
   if (!state_.deadlines.is_tracked(sweep.tenant)) return;
-  if (time > sweep.due_time + kFailureDelay && state_.memory.is_batch_awaiting_space() &&
-      state_.memory.has_deadline_backlog()) {
+  const Duration delay = time - sweep.due_time;
+  if (delay > kFailureDelay && !can_hold_deadline(state_, delay)) {
     CIRRUS_PROBE("a scan replaces a deadline entry that the disk has no space for");
     return state_.deadlines.restart_scans(get_tenant_range(sweep.tenant));
   }
