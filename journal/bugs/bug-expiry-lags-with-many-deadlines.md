@@ -41,8 +41,11 @@ Single runs on 4 cores of a machine with a load average of 60 to 150.
 |---|---|---|---|---|
 | 3,000,000 | 0.20 s, 0.70 s | 0.21 s, 0.76 s | 0.17 s, 0.48 s, in 45 s | 226 MiB |
 | 30,000,000 | 0.21 s, **3.75 s** | 0.19 s, 0.44 s | 0.23 s, 0.86 s, in 156 s | 227 MiB |
+| The same, beside three other clusters on those cores | **18 s, 27 s** | 0.38 s, **9.8 s** | 0.20 s, 0.77 s, in 179 s | 230 MiB |
+| The same, once scans pause for twice the time of a step | 0.53 s, **13 s** | 0.24 s, 0.65 s | 0.33 s, 1.30 s, in 239 s | 226 MiB |
 
-The 3.75 s miss the goal. They are the fourth slowest of 400 probes; the cause is not known.
+The bold figures miss the goal. In the last two runs the delay was highest when the load ended, and then fell steadily: sweeps fall behind while an unthrottled load of 70,000 to 100,000 deadlines a second saturates the nodes.
+The pauses of the scan did not end that. Which resource the sweeps lack was not measured.
 
 After a rolling upgrade of a cluster of 0.4.0, none of 5,000 older keys remained 2 s after their deadline.
 

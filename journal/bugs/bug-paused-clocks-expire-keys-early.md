@@ -15,6 +15,7 @@
 All scripts pass. The scenarios were not run against the old code.
 
 - **Rejected:** A proxy could refuse a sweep with an older count of setbacks. With several proxies, one may stamp in the new time before another knows of it.
-- **Cost:** A commit with a time to live waits for a round trip to the coordinators; a proxy starts at most one comparison each millisecond. A comparison therefore ends 20 ms after the time is certain, instead of awaiting
+- **Cost:** A commit with a time to live waits for a round trip to the coordinators; a proxy starts at most one comparison each millisecond. In three alternating runs of `bench --workload expiry`, 4 s each on a loaded machine, such commits had 88%, 85% and 96% of the rate of plain ones; an earlier measurement had 92 to 96%.
+  A comparison therefore ends 20 ms after the time is certain, instead of awaiting
   a silent coordinator, and a proxy that has needed a peer asks both at once. A storage node with due keys compares up to ten times a second, and a backup's manager twenty times. A setback costs one recovery.
   A correction of the wall clocks after the nodes have started counts as a step, even if the cluster has yet to recover.

@@ -3,7 +3,8 @@
 Trigger: a team with --memory 256MiB holds $KEY_COUNT small keys whose deadlines are random in key
 order; 3,000 of them are due each second. Its members restart one by one, and are then drained to
 three new nodes. Probe keys, which are set before all that, must be gone within 2 s at the 99th
-percentile of each phase (docs/guarantees.md).
+percentile of each phase (docs/guarantees.md). With KEY_COUNT=3000000 they are. With the default,
+sweeps fall behind during the load, and the first phase fails.
 """
 
 import os
@@ -19,7 +20,7 @@ import fdb.impl
 from harness import CIRRUSKV, Cluster, Outcome, run_scenario, run_transaction, wait_until
 from support_services_common import TIME_TO_LIVE_KEY, list_absent_keys
 
-KEY_COUNT = int(os.environ.get("KEY_COUNT", 3_000_000))
+KEY_COUNT = int(os.environ.get("KEY_COUNT", 30_000_000))
 DUE_KEYS_PER_SECOND = 3000
 LOADER_COUNT = 2
 BATCH_KEY_COUNT = 4000
