@@ -5,7 +5,7 @@
 - **Cause.** A copy needed the logs from its checkpoint's version until it had been received, verified and replayed. The sender and the receiver both held them,
   and the distributor released only unhealthy members, and only after the logs had refused growth for 15 s.
 - **Fix.** Three parts:
-  1. The receiver stores its team's committed stream in an unnamed file, which the new copy replays first. The sender holds nothing.
+  1. The receiver stores its team's committed stream in unnamed files, which the new copy replays first. The sender holds nothing.
   2. The distributor releases any member that trails a majority of recoverable copies once the logs are within a factor of two of pausing growth. Absent members get the 5 s timeout
      at that point too. A team without that majority releases nobody, and refuses growth itself.
   3. A member with a damaged or trimmed copy advances its retained version with each expired checkpoint, as a spare does, but only if a majority confirms later copies.
@@ -15,7 +15,15 @@
   and would need an incremental verification in every engine. Reporting the spool's end as the retained version would trim the logs even when they have room, for a file that a restart loses.
   Dropping single streams from the log's segments would also cover a team without a majority, but changes the log format and every reader of disaster recovery.
 - **Tests.** `SlowRebuild.*`, `RebuildUnderLoad.*`, `PlannerTest.TeamWithoutAMajorityBlocksTheTrimOnlyWhileLogsAreShortOfSpace`.
+- **Measured** on real processes, one run each, on four cores of a loaded machine: log disks of 800 MB, 5 MB/s to the other team, 0.5 MB/s to the rebuilding one, and a copy at 4 MB/s.
+
+  | Copy | Until full replication | Peak of a log | Errors of a quiet tenant |
+  |---|---|---|---|
+  | 131 MB | 40 s | 134 MB | 0 |
+  | 1,337 MB | 335 s | 134 MB | 0 |
+
+  With roomy logs, a damaged member made them retain 352 s after 330 s of its rebuild, and 404 s after 666 s.
 - **Cost.** The spool takes the team's writes of up to 5 minutes, the verification and the replay. A node that restarts during that replay, after a release, copies again.
   On log disks that are nearly full anyway, a member that is down for 5 s now needs a rebuild. A receiver of 0.4.0 has no spool, so its rebuild repeats while log space is short.
   `CheckpointChunk`, `TeamMember` and `Team` gain one field each.
-- **Open.** A team without a majority still holds the whole log of its group, which other teams' writes then fill.
+- **Open.** A rebuild repeats if neither its disk nor the logs have room for the writes during one verification. A team without a majority still holds the whole log of its group, which other teams' writes then fill.

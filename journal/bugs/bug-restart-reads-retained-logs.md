@@ -15,5 +15,13 @@
   | With dozens of lagging readers, each waited longer than its timeout of 300 ms, and repeated its read at the next replica. | The log sends empty batches while its disk completes jobs. |
 - **Rejected, by reasoning.** A snapshot version in the view would need a new view every 10 s, and a recovery's private views have none.
 - **Tests.** `LongLog.*`, `StreamMask.*`, `MetadataFollowing.StartsAtARecentSnapshotHoweverManyTheLogsRetain`. Simulated disks have a rate for log reads, which seeds draw.
+- **Measured** on real processes, one run each, on four cores of a loaded machine. The figures are the longest gaps between commits. 10 GB on each of three logs did not fit the disk.
+
+  | Retained | Disk | Restart of a log node | Of all nodes | Rolling, of the stateless nodes |
+  |---|---|---|---|---|
+  | 391 MB | 200 MB/s | 0.2 s | 1.4 s | |
+  | 3,679 MB | 200 MB/s | 0.3 s | 1.4 s | |
+  | 240 creations of tenants | 50 MB/s | | | 0.1 s |
+  | 2,400 creations | 50 MB/s | | | 0.1 s |
 - **Cost.** An ordinary recovery from restarted logs no longer waits for an operator if their damage precedes the tail and takes over 250 ms to find; it is then handled like damage that a reader finds.
   A log with damage in its tail still scans everything before its node registers. `recover` still waits until the logs have been read once. `FenceReply` gains one field.
