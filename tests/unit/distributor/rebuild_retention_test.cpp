@@ -1,5 +1,7 @@
 // The logs must not fill their disks for a member that a majority of its team can do without.
 
+#include <gtest/gtest-spi.h>
+
 #include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
@@ -12,8 +14,10 @@ class SlowRebuild : public testing::Test {
  protected:
   static constexpr size_t kRowCount = 30;
 
-  static ClusterOptions make_options() {
-    ClusterOptions options = make_cluster_options(3);
+  explicit SlowRebuild(size_t storage_count = 3) : cluster_(1, make_options(storage_count)) {}
+
+  static ClusterOptions make_options(size_t storage_count) {
+    ClusterOptions options = make_cluster_options(storage_count);
     options.roles.distributor->min_split_bytes = kMebibyte;
     options.roles.log->cache_bytes = 64 * kKibibyte;  // The cache also serves trimmed versions.
     StorageOptions& storage = *options.roles.storage;
@@ -53,7 +57,7 @@ class SlowRebuild : public testing::Test {
     return {};
   }
 
-  SimulatedCluster cluster_{1, make_options()};
+  SimulatedCluster cluster_;
   ProcessList members_;
   uint64_t write_count_ = 0;
   size_t checkpoint_count_ = 0;
@@ -88,6 +92,24 @@ TEST_F(SlowRebuild, IsNotNeededByTwoAbsentMembersWhoseTeamRefusesGrowth) {
   cluster_.get_world().run_for(20s);
   EXPECT_EQ(describe(write_rows_for(10s)), "ok");
   EXPECT_EQ(checkpoint_count_, 0);
+}
+
+class AbsentTeamKnownIssue : public SlowRebuild {
+ protected:
+  AbsentTeamKnownIssue() : SlowRebuild(6) {}
+};
+
+// A log trims all its streams together, and no member of the absent team may be released.
+TEST_F(AbsentTeamKnownIssue, OtherTeamsFillTheLogsThatItHolds) {
+  const Metadata metadata = *cluster_.inspect_with_metadata().metadata;
+  const Bytes key = make_absolute_key(metadata.find_tenant_by_name("default")->id, "0");
+  for (const auto& [id, team] : metadata.get_teams()) {
+    if (id == metadata.get_shards().find(key).value.owner) continue;
+    for (const TeamMember& member : team.members) cluster_.get_process(member.node.address).crash();
+  }
+  ASSERT_EQ(describe(write_rows_for(5s)), "ok");
+  const Status status = write_rows_for(150s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.is_ok()), "is_ok");
 }
 
 }  // namespace

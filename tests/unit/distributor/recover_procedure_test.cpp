@@ -209,6 +209,36 @@ TEST_F(RecoverProcedure, FailedSourceVoidsAnAcceptedPlanUntilItReturns) {
   EXPECT_EQ(read_values(), make_values("new"));
 }
 
+TEST_F(RecoverProcedure, RestartOfANewerCopyDoesNotReviveThePlanThatItHasVoided) {
+  start_cluster(6);
+  const ProcessList members = list_members();
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  ProcessList old_nodes = cluster->find_roles(RoleKind::storage);
+  std::erase(old_nodes, members[0]);
+  old_nodes.insert(old_nodes.end(), {logs[0], logs[1]});
+  take_snapshots(old_nodes);
+  write_values("new");
+  run_for(kPersistenceDelay);
+  lose_power({members[0], logs[2]});
+  replace_disks(old_nodes);
+  const RecoveryPlan plan = fetch_plan(false);
+  World& world = cluster->get_world();
+  const auto is_applied = std::make_shared<bool>(false);
+  world.get_trace().add_observer([&world, members, is_applied](const TraceEvent& event) {
+    *is_applied |= event.name == "salvage_planned";
+    if (event.name == "recovery_completed" && !members[0]->is_running())
+      world.call_after(1ms, [members] { members[0]->restart(); });
+  });
+  ASSERT_EQ(describe(cluster->run(accept_plan(*cluster, plan, plan.losses, false))), "ok");
+  run_for(10s);
+  ASSERT_FALSE(*is_applied);
+  members[0]->lose_power();
+  run_for(10s);
+  members[0]->restart();
+  run_for(60s);
+  EXPECT_FALSE(*is_applied);
+}
+
 TEST_F(RecoverProcedure, PlanIdOutlastsTheController) {
   start_cluster(6);
   replace_disks(list_members());
