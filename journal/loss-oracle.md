@@ -45,7 +45,7 @@ If the first copy of a new team is damaged only outside its rows (1 of 600 seeds
 | The same, after a restart during the command (1 of 300 later `restore` seeds). | A second `recover` said that every team had a replica, because waiting copies are complete. The first had advised ids that accept nothing. | `recover` plans for a team that has not resumed, and advises `--without-logs`. The operator also acts on a suspended team. |
 
 One of 400 later `restore` seeds stayed under-replicated, without a loss: two members waited for deleted logs, and the third had passed them. The distributor releases one stalled member, but not two.
-That is open (`TwoLaggingMembersWaitForLostEarlierLogs`). A member could stop waiting once a teammate confirms a later copy, as the metadata follower does with `wait_for_unavailable_generation`.
+A member now [stops waiting](bugs/bug-lagging-members-wait-for-lost-logs.md) once a teammate confirms a later copy.
 
 A second model reviewed the operator's change by reading, and accepted it: the advice is followed only after the listing has been checked.
 

@@ -24,4 +24,4 @@
   | 240 creations of tenants | 50 MB/s | | | 0.1 s |
   | 2,400 creations | 50 MB/s | | | 0.1 s |
 - **Cost.** An ordinary recovery from restarted logs no longer waits for an operator if their damage precedes the tail and takes over 250 ms to find; it is then handled like damage that a reader finds.
-  A log with damage in its tail still scans everything before its node registers. `recover` still waits until the logs have been read once. `FenceReply` gains one field.
+  A log with damage in its tail still scans everything before its node registers. `recover` still waits until the logs have been read once; at first it gave up after 15 s of that (`RecoverProcedure.WaitsForTheVerificationOfLongLogs`). `FenceReply` gains one field.

@@ -1,6 +1,7 @@
 #include "cluster/disaster_recovery/recover_procedure.h"
 
 #include "base/probe.h"
+#include "cluster/disaster_recovery/log_verification.h"
 #include "cluster/disaster_recovery/lost_coordinators.h"
 #include "cluster/disaster_recovery/plan_text.h"
 #include "cluster/register/controller_call.h"
@@ -171,9 +172,15 @@ class RecoverProcedure {
   }
 
   Task<Result<RecoveryPlan>> collect_plan() {
-    const Instant deadline = get_time() + kCollectionTimeout;
+    Instant deadline = get_time() + kCollectionTimeout;
     for (std::string last_reason;; co_await sleep_for(kControllerRetryDelay)) {
       Result<RecoveryPlan> plan = co_await fetch_plan();
+      // That wait ends by itself, but grows with the retained logs.
+      if (!plan.is_ok() && is_log_verification_wait(plan.get_error())) {
+        write_output_(fmt::format("The plan is waiting for {}.\n", plan.get_error().message));
+        deadline = get_time() + kCollectionTimeout;
+        continue;
+      }
       CIRRUS_CO_RETURN_IF_ERROR(plan);
       const std::string reason = describe_wait(*plan);
       if (reason.empty()) co_return plan;

@@ -1,5 +1,8 @@
 #include "roles/storage/replica.h"
 
+#include "base/probe.h"
+#include "roles/storage/transfer/copy_confirmation.h"
+
 namespace cirrus::storage {
 
 Replica::Replica(const RoleContext& context, const StorageOptions& options,
@@ -26,6 +29,44 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   tasks_.spawn(fetcher_.fetch_incomplete_ranges());
   tasks_.spawn(scrubber_.scrub_continuously());
   tasks_.spawn(converter_.convert_copy());
+  tasks_.spawn(detect_lost_logs());
+}
+
+// If the logs of an ended generation are gone, no trim tells this copy to rebuild: a team without a
+// current majority releases no member. The rebuild keeps this copy until the new one is verified.
+Task<> Replica::detect_lost_logs() {
+  constexpr Duration kLogAbsenceTimeout = 90s;
+  constexpr Duration kCheckInterval = 15s;
+  VersionTracker& versions = state_.versions;
+  ViewHolder& views = state_.context.views;
+  co_await views.wait_for_generation(0);
+  for (Duration stall{};;) {
+    const Version begin_version = views.get()->get_generation().begin_version;
+    const Version position = versions.get_applied();
+    if (position >= begin_version) {
+      stall = {};
+      co_await views.wait_for_change();
+      continue;
+    }
+    co_await versions.wait_until_durable(begin_version, kCheckInterval);
+    stall = versions.get_applied() == position ? stall + kCheckInterval : 0s;
+    if (stall < kLogAbsenceTimeout) continue;
+    versions.request_immediate_durability();
+    const auto is_stalled = [&] {
+      return versions.get_applied() == position && versions.get_durable() == position &&
+             !state_.termination.is_stranded() &&
+             !state_.context.metadata.get_metadata().is_salvage_pending(views.get()->state.history);
+    };
+    if (!is_stalled()) continue;
+    const bool has_later_copy = co_await confirm_other_copies(
+        state_.context, describe_copy().ranges, views.get()->get_generation().start_version,
+        DeletionPurpose::replace_copy);
+    if (!has_later_copy || !is_stalled() || describe_copy().ranges.empty()) continue;
+    CIRRUS_PROBE("a copy gives up the logs of an ended generation");
+    co_return state_.termination.fail(make_error(
+        ErrorCode::stream_trimmed, "no log has served stream {} after version {} for {} s",
+        state_.team, position, to_seconds(kLogAbsenceTimeout)));
+  }
 }
 
 void Replica::prepare_for_exit() {

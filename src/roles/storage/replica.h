@@ -51,6 +51,7 @@ class Replica {
   std::vector<Metric> get_metrics() const;
 
  private:
+  Task<> detect_lost_logs();
   void handle_persist_early(const PersistEarlyMessage& message);
   Result<CopyDescription> handle_describe_copy(const DescribeCopyRequest& request);
 

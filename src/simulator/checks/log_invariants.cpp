@@ -92,7 +92,10 @@ void LogInvariants::check_start_record(const TappedCall<RecruitLogRequest>& call
 void LogInvariants::check_fence_reply(const TappedCall<FenceRequest>& call) {
   const Result<FenceReply> reply = call.decode_reply();
   if (!reply.is_ok() || reply->is_damaged) return;
-  if (!nodes_.get_state(call.process).sent_replies.emplace(call.service, *reply).second) return;
+  const auto [entry, is_first] =
+      nodes_.get_state(call.process).sent_replies.emplace(call.service, *reply);
+  if (!is_first && entry->second.is_verification_pending == reply->is_verification_pending) return;
+  entry->second.is_verification_pending = reply->is_verification_pending;
   if (reply->has_restarted) {
     check_files(call.process, call.service, reply->durable_version, "its fence reply");
   } else if (call.service % kSamplingInterval == 0) {

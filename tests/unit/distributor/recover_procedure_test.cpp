@@ -1,7 +1,5 @@
 // Runs the steps of `cirruskv recover` as a whole.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/disaster_recovery/plan_text.h"
 #include "cluster/disaster_recovery/recovery_planner.h"
 #include "unit/distributor/forced_recovery_fixture.h"
@@ -98,10 +96,8 @@ TEST_F(RecoverProcedure, ListsATeamThatWaitsForLogsAgainAndAdvisesToGiveThoseUp)
       std::string::npos);
 }
 
-using RecoverProcedureKnownIssue = RecoverProcedure;
-
-// They should rebuild their copies from the third member, which has passed the lost logs.
-TEST_F(RecoverProcedureKnownIssue, TwoLaggingMembersWaitForLostEarlierLogs) {
+// The third member has passed the lost logs.
+TEST_F(RecoverProcedure, TwoLaggingMembersRebuildWithoutLostEarlierLogs) {
   start_cluster(3);
   const ProcessList logs = cluster->find_roles(RoleKind::log);
   const ProcessList members = list_members();
@@ -114,12 +110,7 @@ TEST_F(RecoverProcedureKnownIssue, TwoLaggingMembersWaitForLostEarlierLogs) {
   run_for(2s);
   replace_disks(logs);
   for (Process* member : {members[0], members[1]}) member->restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster->wait_until_fully_replicated(180s).is_ok()),
-                          "wait_until_fully_replicated");
-
-  const RecoverOutcome outcome =
-      run_command({.is_data_loss_accepted = true, .may_omit_log_groups = true});
-  ASSERT_EQ(describe(outcome.status), "ok");
+  EXPECT_TRUE(cluster->wait_until_fully_replicated(180s).is_ok());
   EXPECT_EQ(read_values(), make_values("old"));
   expect_full_service();
 }
@@ -237,6 +228,27 @@ TEST_F(RecoverProcedure, RestartOfANewerCopyDoesNotReviveThePlanThatItHasVoided)
   members[0]->restart();
   run_for(60s);
   EXPECT_FALSE(*is_applied);
+}
+
+// The logs take about 50 s to read.
+TEST_F(RecoverProcedure, WaitsForTheVerificationOfLongLogs) {
+  ClusterOptions options = make_cluster_options(3);
+  options.roles.log->segment_bytes = options.roles.log->initial_segment_bytes = 32 * kKibibyte;
+  options.roles.log->max_batch_bytes = 8 * kKibibyte;
+  cluster.emplace(1, options);
+  ASSERT_EQ(describe(cluster->wait_until_fully_replicated()), "ok");
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  Process& member = cluster->find_role(RoleKind::storage);
+  member.crash();
+  for (int index = 0; index < 500; ++index)
+    ASSERT_EQ(describe(cluster->set_value("filler", Bytes(30'000, 'x'))), "ok");
+  ASSERT_EQ(describe(cluster->set_value("key", "value")), "ok");
+  run_for(60s);
+  for (Process* log : logs) log->get_device().log_read_bytes_per_second = 300'000;
+  lose_power({logs[0], &member});
+  run_for(10s);
+  ASSERT_EQ(describe(run_command({.is_data_loss_accepted = true}).status), "ok");
+  EXPECT_EQ(*cluster->get_value("key"), "value");
 }
 
 TEST_F(RecoverProcedure, PlanIdOutlastsTheController) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/disaster_recovery/log_verification.h"
 #include "protocol/zone_label.h"
 
 namespace cirrus::controller {
@@ -160,6 +161,7 @@ Status check_opening_replicas(const FencedGroup& group, const RecoveryConditions
            (conditions.may_use_minority && log.reply && log.reply->is_verification_pending);
   });
   if (replica == group.end() || std::ranges::any_of(group, is_continuous)) return {};
+  if (!replica->is_opening) return make_log_verification_wait(replica->instance.node.address);
   return make_error(ErrorCode::unavailable,
                     "node {} to open its logs; stop it only if its disk hangs",
                     replica->instance.node.address.to_string());
