@@ -25,7 +25,15 @@ otherwise. Paths are below `src/`.
 - Transient read errors of the newest manifest may shorten a restore. `backup start` of 0.4.0 still resets a retention (seen).
 - With the logs and one table lost, a plan removed the empty tenants, and listed that (seen once).
 - A plan-only `recover` applies revocations, but prints "nothing has changed". A restore of snapshots ignores ids that only the backup has.
-- Extending a maintenance checks nothing.
+- After a restart of all nodes, a quiet team reads up to 35 s of other teams' log. Two of nine runs on saturated cores stopped for 5.6 s (seen).
+- A rebuild's spool can exhaust a log's disk if they share it. `is_blocking_trim` is missing from the problems of `status` and from the metrics.
+- With two coordinators stalled for 0.9 s at a time, no commit with a time to live succeeded (seen once, before the last clock fixes). Long expiring keys may starve fetches through `has_deadline_backlog`.
+- A negative cluster time may result if a `wall_offset` is stored and all clocks reboot to 1970. A client that is frozen for over 10 minutes may get 1022 after a lost reply.
+- A growth restriction can cancel a half-finished evacuation that uses the margin. The choice of the team to evacuate ignores space. A compaction above a disk's reserve briefly makes its team full.
+- Retention's confirmation can expire while `check_identity` stalls before a deletion. The mock S3 servers of the scripts ignore `start-after`.
+- A lossless `recover` discards all unread feed changes, and its plan does not say so. A client that is opened with a connection string stores no incarnation, and logs no warning.
+- `maintenance` once advised `recover --accept-data-loss` during an ordinary restart of three zones (seen). A storage node behind 8 Mbit/s did not catch up with a burst of 5 MB in 30 s (seen).
+- A blocked connection together with a restart of the controller stopped commits for 5.1 s in 1 of 72 simulated runs. The fleet's recovery for a resolver that seemed silent is not explained.
 - Once, at a load average near 60, `status` said `NOT fully replicated` within 0.3 s after it had said `fully replicated`, just after a generation retired. The problem's text was lost, and 12 tries
   did not repeat it. `test_cluster_spreads_after_a_restart_with_labels` assumed that two calls agree; it now checks the text of a call that reports full replication. No second model has reviewed that.
 
