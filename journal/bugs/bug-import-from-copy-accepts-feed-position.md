@@ -6,3 +6,4 @@
 - **Fix:** Another incarnation causes it too, and so does a restored version above the cluster's.
 - **Test:** `FeedAfterRestore.APositionOfTheSourceFailsInACopyOfItsCluster`.
 - **Cost:** The restore of a tenant with feeds from an earlier incarnation raises the version, with one recovery. A copy without a mark whose versions are below the cluster's is not recognized.
+- **Open, not reproduced:** With copied disks, each restart advanced the version by a random 2^40 or more, and the copy's position failed with 10502 in the one run that reached the read. A copy that continues without such a restart was not tried.

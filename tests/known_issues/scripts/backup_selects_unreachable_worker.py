@@ -17,7 +17,6 @@ from support_sizes_disks import CommitProbe, print_progress
 STORE_PORT = BASE_PORT + 98
 STATELESS_COUNT = 7
 BUSY_ROLES = {"controller", "sequencer", "resolver", "commit_proxy", "read_version_proxy"}
-OBSERVATION_SECONDS = 110
 MAX_LAG_SECONDS = 6
 
 
@@ -35,7 +34,7 @@ def find_first_worker(cluster: Cluster) -> Any:
     return min(workers, key=lambda node: node["id"])
 
 
-def run(cluster: Cluster) -> Outcome:
+def measure_stalls(cluster: Cluster, observation_seconds: int, max_stall_count: int) -> Outcome:
     ObjectStore(STORE_PORT).RequestHandlerClass = SingleRequest
     silent_listener = socket.create_server(("127.0.0.1", STORE_PORT + 1))
     shim = cluster.build_shim("redirect_port")
@@ -70,7 +69,7 @@ def run(cluster: Cluster) -> Outcome:
 
     stalls: list[float] = []
     previous_lag = 0.0
-    for _ in range(OBSERVATION_SECONDS):
+    for _ in range(observation_seconds):
         time.sleep(1)
         lag = get_backup_status(cluster)["lag_seconds"]
         if lag > MAX_LAG_SECONDS:
@@ -79,10 +78,14 @@ def run(cluster: Cluster) -> Outcome:
     print_progress(str(worker["roles"]))
     silent_listener.close()
     return Outcome(
-        len(stalls) <= 1,
-        f"{len(stalls)} stalls in {OBSERVATION_SECONDS} s, with lags of "
+        len(stalls) <= max_stall_count,
+        f"{len(stalls)} stalls in {observation_seconds} s, with lags of "
         f"{[round(lag) for lag in stalls]} s",
     )
 
 
-run_scenario(run, memory_mib=512)
+if __name__ == "__main__":
+    run_scenario(
+        lambda cluster: measure_stalls(cluster, observation_seconds=110, max_stall_count=1),
+        memory_mib=512,
+    )
