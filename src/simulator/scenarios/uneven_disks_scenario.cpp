@@ -20,7 +20,8 @@ ClusterOptions draw_options(const RunRequest& request) {
   options.coordinator_count = 2 * options.configuration.replica_count - 1;
   // The working space of a compaction is then smaller than some copies, and equals others.
   options.roles.storage->memory_bytes = 256 * kKibibyte << random.draw_below(3);
-  options.engine = request.engine.value_or(options.engine);
+  // The capacities are multiples of a copy's table files, which the model engine does not have.
+  if (request.engine != EngineKind::model) options.engine = request.engine.value_or(options.engine);
   options.world.printed_severity = request.printed_severity;
   return options;
 }
