@@ -15,6 +15,8 @@
 A model that tested the fix found `catching_up_member_stalls_light_tenant`: all tenants' refunds waited in one line, so a light tenant stalled for 7 s behind commits of 8 MB. Each tenant now has its own.
 It also found `dead_team_takes_large_commits`: the wait ended after 1 s whatever the size, so a dead team took 35 MB/s in commits of 9 MB. The wait now grows with the charge.
 
+In a third run of `restarted_member_lags_during_bulk_load`, the lag fell to 5 s and then grew again. The limit had probably ended while the member's memory was still full, so it now lasts 20 s longer.
+
 ## Options not taken
 
 - **A duty cycle for the member that catches up.** The healthy members buffer writes in memory, so their disks would stay as busy, and the load as fast.

@@ -27,7 +27,7 @@ class ObjectDirectory final : public BlockingObjectStore {
   Status delete_object(const std::string& name) const override;
 
   std::string get_url() const override { return concatenate(kScheme, root_.string()); }
-  size_t get_max_thread_count() const override { return 64; }
+  size_t get_max_thread_count() const override { return 16; }
 
  private:
   std::filesystem::path root_;

@@ -8,6 +8,8 @@ namespace {
 // A member is behind from the first lag, and has caught up at the second.
 constexpr Duration kBehindLag = 2s;
 constexpr Duration kCaughtUpLag = 500ms;
+// A member that has just caught up still has a full memory to persist.
+constexpr Duration kSettlingDuration = 20s;
 // Storage persists in bursts of several seconds.
 constexpr Duration kMinObservationDuration = 10s;
 // A member's speed is the time span of the stream that it applies in a second.
@@ -58,11 +60,15 @@ TeamLags compute_team_lags(const MemberLags& member_lags, const Metadata& metada
 void CatchUpDetector::record_lags(const MemberLags& lags, Instant now) {
   std::erase_if(observations_, [&](const auto& entry) {
     const auto lag = lags.find(entry.first);
-    return lag == lags.end() || lag->second < kCaughtUpLag;
+    const Observation& observation = entry.second;
+    return lag == lags.end() ||
+           (lag->second < kCaughtUpLag &&
+            (!observation.needs_help || now - observation.last_behind_time >= kSettlingDuration));
   });
   for (const auto& [member, lag] : lags) {
     if (lag < kBehindLag) continue;
     Observation& observation = observations_.try_emplace(member, now, lag).first->second;
+    observation.last_behind_time = now;
     const Duration duration = now - observation.start_time;
     if (duration < kMinObservationDuration) continue;
     const double speed = 1 - to_seconds(lag - observation.start_lag) / to_seconds(duration);

@@ -37,6 +37,7 @@ class CatchUpDetector {
     Instant start_time;
     Duration start_lag{};
     bool needs_help = false;
+    Instant last_behind_time = start_time;
   };
 
   std::map<MemberLags::key_type, Observation> observations_;

@@ -26,6 +26,7 @@ TEST_F(CatchUpDetectorTest, HelpsAMemberAtTheSpeedOfItsTeamUntilItHasCaughtUp) {
   EXPECT_FALSE(run_member(1, 9));
   EXPECT_TRUE(run_member(1, 2));
   EXPECT_TRUE(run_member(2, 99));
+  EXPECT_TRUE(run_member(2, 18));
   EXPECT_FALSE(run_member(2, 1));
 }
 
