@@ -57,7 +57,15 @@ TeamLags compute_team_lags(const MemberLags& member_lags, const Metadata& metada
   return team_lags;
 }
 
-void CatchUpDetector::record_lags(const MemberLags& lags, Instant now) {
+void CatchUpDetector::record_lags(MemberLags lags, Instant now) {
+  // The credits already limit the writers of a team that lags as a whole.
+  TeamLags min_lags;
+  for (const auto& [member, lag] : lags) {
+    Duration& min_lag = min_lags.try_emplace(member.first, lag).first->second;
+    min_lag = std::min(min_lag, lag);
+  }
+  for (auto& [member, lag] : lags) lag -= min_lags.at(member.first);
+
   std::erase_if(observations_, [&](const auto& entry) {
     const auto lag = lags.find(entry.first);
     const Observation& observation = entry.second;

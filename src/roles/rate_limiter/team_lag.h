@@ -22,12 +22,12 @@ MemberLags measure_member_lags(const std::vector<NodeStatus>& nodes, const Metad
 // not count, because reads avoid them.
 TeamLags compute_team_lags(const MemberLags& member_lags, const Metadata& metadata);
 
-// Finds the members that are far behind, and apply their stream about as fast as it grows. They
-// catch up only if the team's writers slow down. A faster member needs no help, and a much slower
-// one must not set the rate of its team.
+// Finds the members that are far behind a teammate, and apply their stream about as fast as it
+// grows. They catch up only if the team's writers slow down. A faster member needs no help, and a
+// much slower one must not set the rate of its team.
 class CatchUpDetector {
  public:
-  void record_lags(const MemberLags& lags, Instant now);
+  void record_lags(MemberLags lags, Instant now);
 
   // Sorted.
   std::vector<TeamId> list_teams() const;
