@@ -26,7 +26,20 @@ No fix exists for these, by argument:
 
 ## Scripts
 
-The counts follow the final run.
+All groups but the last ran once on 1ec541d2, on a loaded machine. Two scripts needed longer timeouts, and two others a fix; those ran again on later commits.
+
+| Group | Pass | Remarks |
+|---|---|---|
+| Losses | 22 of 23 | `without_logs_loses_seconds` is replaced by `Durations/UnpersistedCommits.*`, which compares the loss with the plan. |
+| Backups | 25 of 25 | |
+| Security | 11 of 11 | |
+| Faults | 15 of 16 | `lossy_availability_zone_stops_commits` had a gap of 6.7 s in one of three trials. The project's copy, with a corrected firewall rule, passed later. |
+| Limits | 26 of 26 | |
+| Repair | 12 of 13 | `dead_drained_member_blocks_repair` fails in 2 of 3 runs, because the evacuation barely misses the planner's working space. |
+| Quotas and clients | 20 of 21 | `conflict_reply_exceeds_limit` was not tried. |
+| Slowdowns | 1 of 3 | `many_queues_rescan_deletions` passed once on a loaded machine; confirm it on an idle one. |
+
+The groups of earlier rounds did not run.
 
 ## Goals at the user's size
 
@@ -63,10 +76,11 @@ One tester had 18 minutes for the fixes of those finds. It ran three checkers fo
   - No test asserts the memory of the index of deadlines.
   - `WitnessLayout.PacketLoss*` has no bound of 5 s, and its known issue searches 600 seeds.
   - Two process tests wait for a state that they used to assume: a stored view, and a fully replicated status text.
+- No tester has seen 319801ce and ff928604, which change when a member counts as catching up.
 - Unreviewed: `uneven-disks` ignores `--engine model`, which has no tables to size its disks by.
 - The spread invariant is [weaker than planned](confined-log-groups.md). Object Lock, `RAW_ACCESS`, the container image and the Kubernetes changes have not run against the real systems.
 
 ## Next
 
-1. Speed, with two helpers on the limits that remain: expiry at 30 million, logs that an absent team holds, clears behind a blocked batch, and the two scripts on slow neighbors.
-2. The open wrong answers above, the weaker checks, the checks that CI skips, the manual's contradictions, and the final tests.
+1. Speed, with two helpers on the limits that remain: expiry at 30 million, logs that an absent team holds, clears behind a blocked batch, the refused evacuation, and the two scripts on slow neighbors.
+2. The open wrong answers above, the weaker checks, the checks that CI skips, the 9 minutes or more of `MtuBlackHole.InTwoOfFiveZones*` under sanitizers, the manual's contradictions, and the final tests.
