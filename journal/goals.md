@@ -7,7 +7,7 @@ The README's known issues list every open bug with its test, and [the leads](ope
 
 | Bug | State |
 |---|---|
-| If all log disks return to old snapshots, a member as old as they are ends its team's wait (`old_member_ends_team_wait`). | Documented as a limit; it takes more than two failures. Waiting for a majority was not built, because it would stop the cluster after a power loss with two absent members. |
+| If all log disks return to old snapshots, a member as old as they are ends its team's wait (`old_member_ends_team_wait`). | Open, and not shown to be unfixable; it takes more than two failures. Waiting for a majority was not tried, because it would stop the cluster after a power loss with two absent members. |
 | A node from an older snapshot than the others can overwrite a client's `.incarnation` file. | The case of equal snapshots is fixed. |
 | A truncated backup object stays listed until the audit reads it, which can take days. | A missing one is found by the next listing: an hour at 40 TB, by arithmetic. |
 | A stop is approved as for three zones if a new controller has forgotten the dead fourth. | Not tried; it needs a stored field. |
@@ -63,6 +63,7 @@ One tester had 18 minutes for the fixes of those finds. It ran three checkers fo
 
 - The changelog has the upgrade steps, and each bug's file its costs.
 - A commit with a time to live waits for a round trip to the coordinators: 85 to 96% of the plain rate, from 92 to 96%.
+- Three limits in the guarantees are wider than in 0.4.0. After a restart of all logs, an absent team is awaited without a timeout. A backward step of the clocks and the upgrade delay expiry.
 - An added machine can wait 10 minutes for a transaction role. On nearly full log disks, an absence of 5 s means a rebuild.
 - The disk mix at 20,000/s is unchanged. In three alternating runs of 25 s on 32 idle cores, f033f760 made 6,008-6,142 commits for each server core, and c7e10150 5,999-6,232. Their writing p99 was 12.0-16.6 and 11.0-20.5 ms.
 
@@ -76,6 +77,7 @@ One tester had 18 minutes for the fixes of those finds. It ran three checkers fo
   - No test asserts the memory of the index of deadlines.
   - `WitnessLayout.PacketLoss*` has no bound of 5 s, and its known issue searches 600 seeds.
   - Two process tests wait for a state that they used to assume: a stored view, and a fully replicated status text.
+- `MtuBlackHole.InTwoOfFiveZones*` runs seeds 201 to 440, and no longer 1 to 48.
 - No tester has seen 319801ce and ff928604, which change when a member counts as catching up.
 - Unreviewed: `uneven-disks` ignores `--engine model`, which has no tables to size its disks by.
 - The spread invariant is [weaker than planned](confined-log-groups.md). Object Lock, `RAW_ACCESS`, the container image and the Kubernetes changes have not run against the real systems.
@@ -83,4 +85,4 @@ One tester had 18 minutes for the fixes of those finds. It ran three checkers fo
 ## Next
 
 1. Speed, with two helpers on the limits that remain: expiry at 30 million, logs that an absent team holds, clears behind a blocked batch, the refused evacuation, and the two scripts on slow neighbors.
-2. The open wrong answers above, the weaker checks, the checks that CI skips, the 9 minutes or more of `MtuBlackHole.InTwoOfFiveZones*` under sanitizers, the manual's contradictions, and the final tests.
+2. The open loss and wrong answers above, a split of `team_planner.cpp` and `stream_applier.cpp` (which also deletes dropped rows and installs fetched ones), the weaker checks, the checks that CI skips, the 9 minutes or more of `MtuBlackHole.InTwoOfFiveZones*` under sanitizers, the manual's contradictions, and the final tests.
