@@ -261,3 +261,28 @@ with one proxy they would only be refused. In the first row the backup lost its 
 - With the defaults, the load grew to five commit proxies within 35 s. It was then configured, so its automatic limit is unknown.
 - The 52 client machines that the load does not need joined only after it, and all were given up before the restore.
 - A mistake of the method: `start-nodes.sh` ran while killed servers still held their locks, and so left them out. The restart therefore took 28 s.
+
+## The third run: the questions
+
+Since the second run, the backup reads its streams concurrently, the logs hold half of their space for it, and the handling of partitions has changed. None of that has run with more than 16 teams,
+and one machine has neither the disk for 522 GB nor the round trips and the packet costs of a fleet. The layout and the data stay those of the second run.
+
+| Cluster | Question |
+|---|---|
+| About 30 machines of one core | Do the steps work on separate machines: the S3 gateways, the restart with another build, each fault and the reports? |
+| The fleet | At 250,000/s, does the backup keep up, is the p99 of the median client machine within 200 and 350 ms, and is there no recovery? |
+| | Do the loss of a log, a destroyed storage machine and the return of an availability zone keep every promise, and is a moment during them restorable? |
+| | Does the highest rate reach 700,000/s, and does a restore take at most twice the time of a bulk load? If not, where does the time go? |
+
+The fleet has 598 cores, so a minute costs 10 core-hours. The plan allows 480.
+
+| Step | Minutes | Cores | Core-hours |
+|---|---|---|---|
+| Rehearsal | 20 | 30 | 10 |
+| Start, load and first snapshot pass, with 12 client machines | 22 | 390 | 143 |
+| 52 more client machines, and the restart with the newest build | 4 | 598 | 43 |
+| 250,000/s for 5 minutes | 7 | 598 | 70 |
+| Faults and audit | 8.5 | 598 | 85 |
+| Highest rate | 4 | 598 | 40 |
+| Restore, without client machines | 7.5 | 342 | 43 |
+| **Total** | | | **434** |
