@@ -5,6 +5,7 @@
 
 #include <cstdio>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "runtime/real/real_runtime.h"
 #include "support/temporary_directory.h"
@@ -46,14 +47,26 @@ TEST(StandardErrorWriter, FullPipeDropsEventsAndReportsTheirCount) {
     if (lines.size() == kLinesAbovePipeCapacity) unlink(marker_path.c_str());
   }
   ASSERT_EQ(pclose(output), 0);
-  const size_t written_count = lines.size() - 2;
-  for (size_t index = 0; index < written_count; ++index) {
-    ASSERT_NE(lines[index].find(fmt::format(R"("message":"{} )", index)), std::string::npos);
-  }
-  const std::string report =
-      fmt::format(R"("log_events_dropped","message":"{} )", kEventCount - written_count);
-  EXPECT_NE(lines[written_count].find(report), std::string::npos) << lines[written_count];
+  ASSERT_GT(lines.size(), kLinesAbovePipeCapacity);
   EXPECT_NE(lines.back().find(R"("event":"last")"), std::string::npos);
+  lines.pop_back();
+
+  // If the writer's thread starts late, the queue overflows before the pipe fills, and again after.
+  int next_index = 0;
+  int dropped_count = 0;
+  for (const std::string& line : lines) {
+    const nlohmann::json record = nlohmann::json::parse(line);
+    const int number = std::stoi(record.at("message").get<std::string>());
+    if (record.at("event") == "log_events_dropped") {
+      dropped_count += number;
+      next_index += number;
+    } else {
+      ASSERT_EQ(record.at("event"), "numbered");
+      ASSERT_EQ(number, next_index++);
+    }
+  }
+  EXPECT_GT(dropped_count, 0);
+  EXPECT_EQ(next_index, kEventCount);
 }
 
 }  // namespace
