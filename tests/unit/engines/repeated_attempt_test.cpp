@@ -51,7 +51,9 @@ class RepeatedAttempt : public testing::Test {
     // A reused object has the progress of another read.
     if (random_.draw_boolean()) blocks_ = {};
     for (int count = 0; count < 20 && !blocks_.run_attempt(attempt); ++count) {
-      skipping_attempt_count_ += blocks_.get_search_progress().skipped_mask != 0 ? 1 : 0;
+      const SearchProgress& progress = blocks_.get_search_progress();
+      skipping_attempt_count_ +=
+          (progress.skipped_run_mask | progress.skipped_cursor_mask) != 0 ? 1 : 0;
       if (random_.draw_boolean(0.03)) write_batch();
     }
   }

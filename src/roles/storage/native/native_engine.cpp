@@ -1,9 +1,11 @@
 #include "roles/storage/native/native_engine.h"
 
+#include "base/checksum.h"
 #include "roles/storage/native/files/posix_environment.h"
 #include "roles/storage/native/reads/index_prefetch.h"
 #include "roles/storage/native/reads/point_lookup.h"
 #include "roles/storage/native/reads/range_scan.h"
+#include "roles/storage/native/reads/run_filter.h"
 #include "roles/storage/native/reads/size_estimates.h"
 #include "roles/storage/native/writes/base_loader.h"
 #include "roles/storage/native/writes/batch_writer.h"
@@ -22,11 +24,6 @@ constexpr uint64_t kReserveDivisor = 4;
 
 Access get_access(ReadMode mode) {
   return mode == ReadMode::memory_only ? Access::memory_only : Access::blocking;
-}
-
-// Whether the read is on the event loop, and has to search all runs.
-bool is_first_search(const SearchProgress* progress) {
-  return progress != nullptr && progress->skipped_mask == 0;
 }
 
 Status check_batch(MutationSpan batch) {
@@ -48,20 +45,31 @@ class NativeEngine final : public Engine {
 
   Result<std::optional<Bytes>> get(BytesView key, ReadMode mode) override {
     const std::shared_ptr<const RunSet> runs = store_.get_current();
-    SearchProgress* progress = find_search_progress(*runs, {key});
-    if (is_first_search(progress)) prefetch_for_get(runs->get_runs(), key);
-    return read_value(runs->get_runs(), key, get_access(mode), progress);
+    const uint64_t key_hash = compute_checksum(key);
+    SearchProgress unshared_progress;
+    SearchProgress& progress = find_search_progress(*runs, key_hash, unshared_progress);
+    if (!std::exchange(progress.has_filtered_runs, true)) {
+      progress.skipped_run_mask = find_runs_without_key(
+          runs->get_section_map(), store_.get_context().indexes, key, key_hash);
+      prefetch_for_get(runs->get_runs(), progress.skipped_run_mask, key, key_hash);
+    }
+    return read_value(runs->get_runs(), key, get_access(mode), &progress);
   }
 
   Result<KeyRange> scan_part(KeyRangeView range, bool is_reverse, ReadMode mode,
                              RowVisitor visit) override {
     const std::shared_ptr<const RunSet> runs = store_.get_current();
-    SearchProgress* progress =
-        find_search_progress(*runs, {range.begin, range.end, is_reverse ? "<" : ">"});
-    if (is_first_search(progress)) {
-      prefetch_for_scan(runs->get_runs(), is_reverse ? range.end : range.begin);
+    const ScanOptions options{range, is_reverse, get_access(mode)};
+    const uint64_t read_hash =
+        compute_checksum(range.end, compute_checksum(range.begin, is_reverse ? 1 : 0));
+    SearchProgress unshared_progress;
+    SearchProgress& progress = find_search_progress(*runs, read_hash, unshared_progress);
+    if (!std::exchange(progress.has_filtered_runs, true)) {
+      progress.skipped_run_mask =
+          find_runs_without_range(runs->get_section_map(), store_.get_context().indexes, range);
+      prefetch_for_scan(runs->get_runs(), progress.skipped_run_mask, options.get_start());
     }
-    return scan_runs(runs->get_runs(), {range, is_reverse, get_access(mode)}, visit, progress);
+    return scan_runs(runs->get_runs(), options, visit, &progress);
   }
 
   std::optional<KeyRange> scan_to_unreadable_range(KeyRangeView range, RowVisitor visit) override {

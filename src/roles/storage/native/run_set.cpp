@@ -129,6 +129,11 @@ uint64_t RunSet::get_weight() const {
   return weight;
 }
 
+void RunSet::build_section_map() {
+  if (section_map_ != nullptr) return;
+  section_map_ = std::make_shared<SectionMap>(get_runs(kFirstUpperRunId, UINT64_MAX));
+}
+
 std::vector<std::shared_ptr<const Table>> RunSet::list_tables() const {
   std::vector<std::shared_ptr<const Table>> tables;
   for (const auto& run : runs_) {
@@ -142,6 +147,7 @@ std::vector<std::shared_ptr<const Table>> RunSet::list_tables() const {
 void RunSet::replace_run(uint64_t id, uint32_t tier, std::vector<Slice> slices) {
   static constinit std::atomic<uint64_t> last_state_id = 0;
   state_id_ = ++last_state_id;
+  if (id >= kFirstUpperRunId) section_map_ = nullptr;
   auto position = std::ranges::lower_bound(runs_, id, std::greater(), get_run_id);
   if (position != runs_.end() && (*position)->id == id) position = runs_.erase(position);
   if (!slices.empty()) runs_.insert(position, std::make_shared<Run>(id, tier, std::move(slices)));

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/key_range.h"
-#include "roles/storage/native/files/table.h"
+#include "roles/storage/native/section_map.h"
 
 namespace cirrus::native_engine {
 
@@ -72,6 +72,10 @@ class RunSet {
   // Differs between any two sets of this process that have different runs.
   uint64_t get_state_id() const { return state_id_; }
 
+  // Of the upper runs. Requires: build_section_map() has followed the last change.
+  const SectionMap& get_section_map() const { return *section_map_; }
+  void build_section_map();
+
   // One element for each table, in the order of their numbers.
   std::vector<std::shared_ptr<const Table>> list_tables() const;
 
@@ -93,6 +97,7 @@ class RunSet {
 
   std::vector<std::shared_ptr<const Run>> runs_;
   uint64_t state_id_ = 0;
+  std::shared_ptr<const SectionMap> section_map_;
 };
 
 // Estimates the weight of `runs` in `range` without I/O: each section counts wholly if its first

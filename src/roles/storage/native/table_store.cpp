@@ -43,13 +43,13 @@ TableStore::TableStore(std::shared_ptr<Environment> environment, EngineOptions o
       // The directories of the tables take the rest of the memory for indexes.
       context_{std::move(environment), options_.directory,
                BlockCache<Bytes>(options_.block_cache_bytes),
-               BlockCache<SectionIndex>((kMaxIndexCacheFactor - 1) * options_.block_cache_bytes)},
+               IndexCache((kMaxIndexCacheFactor - 1) * options_.block_cache_bytes)},
       manifest_(*context_.environment, options_.directory) {}
 
 Status TableStore::create_empty_store() {
   CIRRUS_RETURN_IF_ERROR(get_file_system().create_directory(options_.directory));
   context_.next_table_number = kFirstUpperRunId;
-  current_ = std::make_shared<RunSet>();
+  publish_runs(std::make_shared<RunSet>(), {});
   return manifest_.store_manifest({sequence_number_, context_.next_table_number});
 }
 
@@ -78,8 +78,7 @@ Status TableStore::open() {
     failure_ = make_error(ErrorCode::data_corrupt, "the engine in {} lacks some of its tables",
                           options_.directory);
   }
-  current_ = std::make_shared<RunSet>(*std::move(runs));
-  live_tables_ = current_->list_tables();
+  publish_runs(std::make_shared<RunSet>(*std::move(runs)), {});
   for (const uint64_t number : *numbers) {
     if (std::ranges::binary_search(live_tables_, number, {}, get_number)) continue;
     obsolete_tables_.push_back({number});
@@ -93,7 +92,8 @@ std::shared_ptr<const RunSet> TableStore::get_current() const {
 }
 
 size_t TableStore::get_index_bytes() const {
-  return std::min(context_.indexes.get_used_bytes() + context_.directory_bytes,
+  return std::min(context_.indexes.get_used_bytes() + context_.directory_bytes +
+                      get_current()->get_section_map().get_memory_bytes(),
                   kMaxIndexCacheFactor * options_.block_cache_bytes);
 }
 
@@ -135,8 +135,9 @@ Status TableStore::commit_change(RunWriter& writer, absl::FunctionRef<void(RunSe
   return status;
 }
 
-void TableStore::publish_runs(std::shared_ptr<const RunSet> runs,
+void TableStore::publish_runs(std::shared_ptr<RunSet> runs,
                               const std::vector<Slice>& written_slices) {
+  runs->build_section_map();
   std::vector<std::shared_ptr<const Table>> known_tables =
       std::exchange(live_tables_, runs->list_tables());
   for (const Slice& slice : written_slices) known_tables.push_back(slice.table);

@@ -59,7 +59,7 @@ class TableStore {
 
   FileSystem& get_file_system() const { return context_.environment->get_file_system(); }
   Status create_empty_store();
-  void publish_runs(std::shared_ptr<const RunSet> runs, const std::vector<Slice>& written_slices);
+  void publish_runs(std::shared_ptr<RunSet> runs, const std::vector<Slice>& written_slices);
 
   const EngineOptions options_;
   TableContext context_;
@@ -73,7 +73,7 @@ class TableStore {
   std::atomic<bool> is_writable_ = false;
 
   mutable std::mutex current_mutex_;
-  std::shared_ptr<const RunSet> current_;
+  std::shared_ptr<RunSet> current_;  // It never changes once it is here.
 
   std::mutex obsolete_mutex_;
   std::deque<ObsoleteTable> obsolete_tables_;

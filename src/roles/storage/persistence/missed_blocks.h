@@ -8,11 +8,32 @@
 
 namespace cirrus {
 
+namespace native_engine {
+class Table;
+}
+
 // What an attempt has learned without the missed blocks, so that the next one need not search
-// again. The engine defines the meaning of the members.
+// again. The native engine defines the meaning of the members.
 struct SearchProgress {
-  uint64_t search_id = 0;  // A hash of the engine's state and of the read.
-  uint64_t skipped_mask = 0;
+  // Where one run has the entries of a key.
+  struct KeyLocation {
+    const native_engine::Table* table = nullptr;  // Null if the run has no row with the key.
+    uint64_t block_begin = 0;
+    uint64_t block_end = 0;
+    bool is_cleared = false;
+  };
+
+  uint64_t state_id = 0;
+  uint64_t read_hash = 0;
+  bool has_filtered_runs = false;
+  uint64_t skipped_run_mask = 0;  // The runs that have nothing for the read.
+
+  // Of a get: the run whose block it has missed.
+  std::optional<size_t> missed_run_index;
+  KeyLocation missed_location;
+
+  // Of a scan: the cursors that have no visible entry before `key`.
+  uint64_t skipped_cursor_mask = 0;
   Bytes key;
 };
 

@@ -21,6 +21,18 @@ class BlockCache {
     bool is_referenced = false;
   };
 
+  // While it exists, the cache changes no slot, so its owner needs no references to the blocks.
+  class Lock {
+   public:
+    explicit Lock(BlockCache& cache) : lock_(cache.mutex_) {}
+
+    // Returns null if the block is absent.
+    const Block* find_block(Slot& slot) const { return use_slot(slot).get(); }
+
+   private:
+    std::scoped_lock<std::mutex> lock_;
+  };
+
   explicit BlockCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   size_t get_used_bytes() const { return used_bytes_.load(std::memory_order_relaxed); }

@@ -7,6 +7,8 @@
 
 namespace cirrus::native_engine {
 
+using IndexCache = BlockCache<SectionIndex>;
+
 // What all tables of an engine share. It must outlive them.
 struct TableContext {
   std::string get_table_path(uint64_t number) const;
@@ -14,7 +16,7 @@ struct TableContext {
   std::shared_ptr<Environment> environment;
   std::string directory;
   BlockCache<Bytes> row_blocks;
-  BlockCache<SectionIndex> indexes;
+  IndexCache indexes;
   std::atomic<size_t> directory_bytes = 0;  // The memory of all open tables.
   std::atomic<uint64_t> missed_block_count = 0;
   std::atomic<uint64_t> next_table_number = 0;
@@ -68,6 +70,7 @@ class Table {
   bool has_cleared_ranges() const { return has_cleared_ranges_; }
 
   Result<std::shared_ptr<const SectionIndex>> load_index(size_t section, Access access) const;
+  IndexCache::Slot& get_index_slot(size_t section) const { return index_slots_[section]; }
   // Returns null unless the index is in memory.
   std::shared_ptr<const SectionIndex> find_cached_index(size_t section) const {
     return context_.indexes.find_block(index_slots_[section]);
@@ -97,7 +100,7 @@ class Table {
   std::unique_ptr<TableInput> input_;
   TableDirectory directory_;
   KeyHeads section_heads_;
-  mutable std::vector<BlockCache<SectionIndex>::Slot> index_slots_;
+  mutable std::vector<IndexCache::Slot> index_slots_;
   std::vector<Totals> totals_;
   size_t memory_bytes_ = sizeof(Table);
   bool has_cleared_ranges_ = false;

@@ -1,5 +1,7 @@
 #include "roles/storage/native/format/entry_list.h"
 
+#include <optional>
+
 #include "base/serialization.h"
 
 namespace cirrus::native_engine {
@@ -153,33 +155,40 @@ size_t EntryCursor::find_restart_point(BytesView key) const {
 }
 
 // The loop keeps its state in local variables, which the compiler holds in registers.
-void EntryCursor::seek(BytesView key) {
-  if (list_.entry_count == 0) return;
+SeekResult EntryCursor::seek(BytesView key) {
+  if (list_.entry_count == 0) return SeekResult::other;
   const size_t restart_index = find_restart_point(key);
   size_t index = restart_index * kRestartInterval;
   BytesView input = list_.find_restart_entry(restart_index);
   __builtin_prefetch(input.data() + std::min<size_t>(input.size(), 64));
   EncodedEntry entry;
+  std::optional<size_t> prefix_index;
   // The previous entry is below `key`, and has its first `matched_size` bytes. So an entry that
   // shares more with the previous one is below `key` too.
   for (size_t matched_size = 0; index < list_.entry_count; ++index) {
-    if (!decode_entry(input, entry)) return report_malformed_list();
+    if (!decode_entry(input, entry)) {
+      report_malformed_list();
+      return SeekResult::other;
+    }
     if (entry.shared_size > matched_size) continue;
     const BytesView remainder = key.substr(entry.shared_size);
     const size_t count = count_common_bytes(entry.suffix, remainder);
     if (count == remainder.size()) break;
-    if (count < entry.suffix.size() &&
-        static_cast<uint8_t>(entry.suffix[count]) > static_cast<uint8_t>(remainder[count])) {
+    if (count == entry.suffix.size()) {
+      if (entry.kind == EntryKind::key_prefix) prefix_index = index;
+    } else if (static_cast<uint8_t>(entry.suffix[count]) > static_cast<uint8_t>(remainder[count])) {
       break;
     }
     matched_size = entry.shared_size + count;
   }
   index_ = index;
-  if (!is_valid()) return;
-  next_entries_ = input;
-  entry_ = entry;
-  key_.assign(key.substr(0, entry.shared_size));
-  key_.replace_suffix(entry.shared_size, entry.suffix);
+  if (is_valid()) {
+    next_entries_ = input;
+    entry_ = entry;
+    key_.assign(key.substr(0, entry.shared_size));
+    key_.replace_suffix(entry.shared_size, entry.suffix);
+  }
+  return prefix_index == index - 1 ? SeekResult::after_prefix : SeekResult::other;
 }
 
 void EntryCursor::seek_after(BytesView key) {

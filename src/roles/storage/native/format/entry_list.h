@@ -82,6 +82,13 @@ struct EncodedEntry {
   BytesView value;
 };
 
+enum class SeekResult : uint8_t {
+  other,
+  // The sought key starts with the previous entry, which is a key_prefix. A seek that finds the key
+  // itself may not report this.
+  after_prefix,
+};
+
 // Reads a list, which must outlive the cursor's use.
 class EntryCursor {
  public:
@@ -93,7 +100,7 @@ class EntryCursor {
   void reset(const IndexedEntryList& list) { reset(list, &list.restart_heads); }
 
   // Moves to the first key at or after `key`, or past the last entry.
-  void seek(BytesView key);
+  SeekResult seek(BytesView key);
   // Likewise to the first key after `key`.
   void seek_after(BytesView key);
   void seek_to_index(size_t index);

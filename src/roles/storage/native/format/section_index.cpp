@@ -91,7 +91,7 @@ void SectionIndexBuilder::finish_index(Bytes& output) {
 
 bool SectionIndex::decode(uint32_t data_bytes) {
   Reader reader(encoded_);
-  has_key_prefixes_ = reader.read_fixed<uint8_t>() != 0;
+  reader.read_fixed<uint8_t>();  // Only release 0.4.0 asks whether the key list has prefixes.
   bloom_filter_ = reader.read_bytes();
   const size_t block_count = std::min<uint64_t>(reader.read_varint(), encoded_.size());
   block_ends_ = reader.read_raw(block_count * sizeof(uint32_t));
@@ -123,19 +123,30 @@ size_t SectionIndex::size() const {
          cleared_ranges_.restart_heads.get_memory_bytes();
 }
 
-bool SectionIndex::may_contain(BytesView key, uint64_t key_hash) const {
-  if (bloom_filter_.empty()) return !block_ends_.empty();
+bool SectionIndex::is_in_bloom_filter(uint64_t key_hash) const {
   const auto is_set = [&](size_t index, int mask) { return (bloom_filter_[index] & mask) != 0; };
-  if (block_ends_.empty() || !visit_bloom_probes(bloom_filter_.size(), key_hash, is_set)) {
-    return false;
-  }
+  return !block_ends_.empty() &&
+         (bloom_filter_.empty() || visit_bloom_probes(bloom_filter_.size(), key_hash, is_set));
+}
+
+bool SectionIndex::may_contain(BytesView key, uint64_t key_hash) const {
+  if (!is_in_bloom_filter(key_hash)) return false;
   if (keys_.is_empty()) return true;
   EntryCursor keys(keys_);
-  keys.seek(key);
-  if (keys.is_valid() && keys.get_key() == key) return true;
-  keys.move_to_previous();
-  return keys.is_malformed() || (keys.is_valid() && keys.get_kind() == EntryKind::key_prefix &&
-                                 key.starts_with(keys.get_key()));
+  return keys.seek(key) == SeekResult::after_prefix || keys.is_malformed() ||
+         (keys.is_valid() && keys.get_key() == key);
+}
+
+bool SectionIndex::may_intersect(KeyRangeView range) const {
+  if (has_cleared_ranges_) {
+    EntryCursor ranges(cleared_ranges_);
+    ranges.seek_after(range.begin);
+    if (ranges.is_valid() && ranges.get_value() < range.end) return true;
+  }
+  if (keys_.is_empty()) return !block_ends_.empty();
+  EntryCursor keys(keys_);
+  return keys.seek(range.begin) == SeekResult::after_prefix || keys.is_malformed() ||
+         (keys.is_valid() && is_less(keys.get_key(), range.end));
 }
 
 void SectionIndex::prefetch_bloom_filter(uint64_t key_hash) const {

@@ -64,12 +64,18 @@ class SectionIndex {
 
   size_t size() const;
 
-  // False only if the section has no row with `key`, whose compute_checksum() is `key_hash`.
+  // These two are false only if the section has no row with `key`, whose compute_checksum() is
+  // `key_hash`. The second also asks the key list.
+  bool is_in_bloom_filter(uint64_t key_hash) const;
   bool may_contain(BytesView key, uint64_t key_hash) const;
   bool is_cleared(BytesView key) const;
+  // False only if the section has no row and no cleared range in `range`.
+  bool may_intersect(KeyRangeView range) const;
 
-  // These two start to load into the CPU cache what may_contain() and find_block() read first.
+  // These start to load into the CPU cache what is_in_bloom_filter(), may_intersect() and
+  // find_block() read first.
   void prefetch_bloom_filter(uint64_t key_hash) const;
+  void prefetch_key_list() const { prefetch_bytes(&keys_, sizeof(keys_)); }
   void prefetch_block_list() const;
 
   size_t get_block_count() const { return block_ends_.size() / sizeof(uint32_t); }
@@ -87,12 +93,10 @@ class SectionIndex {
   const IndexedEntryList& get_separators() const { return separators_; }
   const IndexedEntryList& get_keys() const { return keys_; }
   const IndexedEntryList& get_cleared_ranges() const { return cleared_ranges_; }
-  bool has_key_prefixes() const { return has_key_prefixes_; }
 
  private:
   BytesView bloom_filter_;
   BytesView block_ends_;
-  bool has_key_prefixes_ = false;
   bool has_cleared_ranges_ = false;  // In the cache line that each lookup reads.
   IndexedEntryList keys_;
   IndexedEntryList separators_;

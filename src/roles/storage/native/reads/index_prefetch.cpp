@@ -2,7 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "base/checksum.h"
+#include "roles/storage/native/reads/search_progress.h"
 
 namespace cirrus::native_engine {
 namespace {
@@ -14,12 +14,16 @@ template <typename Element>
 using RunVector = boost::container::static_vector<Element, kMaxRunCount>;
 using Indexes = RunVector<std::shared_ptr<const SectionIndex>>;
 
-RunVector<const Slice*> find_slices(RunSpan runs, BytesView key) {
-  runs = runs.last(std::min(runs.size(), kMaxRunCount));
-  for (const auto& run : runs) prefetch_bytes(run.get(), sizeof(Run));
-  for (const auto& run : runs) run->slice_end_heads.prefetch();
+RunVector<const Slice*> find_slices(RunSpan all_runs, uint64_t skipped_run_mask, BytesView key) {
+  RunVector<const Run*> runs;
+  for (size_t index = all_runs.size() - std::min(all_runs.size(), kMaxRunCount);
+       index < all_runs.size(); ++index) {
+    if ((skipped_run_mask & get_mask_bit(index)) == 0) runs.push_back(all_runs[index].get());
+  }
+  for (const Run* run : runs) prefetch_bytes(run, sizeof(Run));
+  for (const Run* run : runs) run->slice_end_heads.prefetch();
   RunVector<const Slice*> slices;
-  for (const auto& run : runs) {
+  for (const Run* run : runs) {
     const size_t index = run->count_slices_ending_by(key);
     if (index == run->slices.size()) continue;
     slices.push_back(&run->slices[index]);
@@ -29,8 +33,8 @@ RunVector<const Slice*> find_slices(RunSpan runs, BytesView key) {
 }
 
 // Returns the cached index of each run's section at `key`, or after it.
-Indexes find_indexes(RunSpan runs, BytesView key) {
-  const RunVector<const Slice*> slices = find_slices(runs, key);
+Indexes find_indexes(RunSpan runs, uint64_t skipped_run_mask, BytesView key) {
+  const RunVector<const Slice*> slices = find_slices(runs, skipped_run_mask, key);
   for (const Slice* slice : slices) {
     prefetch_bytes(slice->table.get(), sizeof(Table));
     __builtin_prefetch(slice->begin.data());
@@ -55,19 +59,21 @@ Indexes find_indexes(RunSpan runs, BytesView key) {
 
 }  // namespace
 
-void prefetch_for_get(RunSpan runs, BytesView key) {
-  const Indexes indexes = find_indexes(runs, key);
+void prefetch_for_get(RunSpan runs, uint64_t skipped_run_mask, BytesView key, uint64_t key_hash) {
+  const Indexes indexes = find_indexes(runs, skipped_run_mask, key);
   if (indexes.empty()) return;
-  const uint64_t key_hash = compute_checksum(key);
   for (const auto& index : indexes) index->prefetch_bloom_filter(key_hash);
-  // Most keys are in the oldest run.
-  indexes.back()->prefetch_block_list();
-  indexes.back()->get_separators().prefetch_entries(key);
+  // The newest run that has passed the filters most likely has the key.
+  const SectionIndex& index = *indexes.front();
+  index.get_keys().prefetch_restart_points();
+  index.prefetch_block_list();
+  index.get_keys().prefetch_entries(key);
+  index.get_separators().prefetch_entries(key);
 }
 
 // A scan begins with the key list of each run that has one, and with the blocks of the others.
-void prefetch_for_scan(RunSpan runs, BytesView start_key) {
-  const Indexes indexes = find_indexes(runs, start_key);
+void prefetch_for_scan(RunSpan runs, uint64_t skipped_run_mask, BytesView start_key) {
+  const Indexes indexes = find_indexes(runs, skipped_run_mask, start_key);
   for (const auto& index : indexes) {
     index->get_keys().is_empty() ? index->prefetch_block_list()
                                  : index->get_keys().prefetch_restart_points();

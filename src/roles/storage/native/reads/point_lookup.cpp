@@ -1,5 +1,6 @@
 #include "roles/storage/native/reads/point_lookup.h"
 
+#include "base/checksum.h"
 #include "protocol/atomic_operation_list.h"
 #include "roles/storage/native/reads/block_reader.h"
 
@@ -13,43 +14,55 @@ Result<AtomicOperationList> decode_operands(BytesView operands) {
                     escape_bytes(operands));
 }
 
+using KeyLocation = SearchProgress::KeyLocation;
+
+Result<KeyLocation> locate_key(const Run& run, BytesView key, uint64_t key_hash, Access access) {
+  const Slice* slice = run.find_slice(key);
+  if (slice == nullptr) return KeyLocation{};
+  const Table& table = *slice->table;
+  const size_t section = table.find_section(key);
+  const Result<std::shared_ptr<const SectionIndex>> loaded = table.load_index(section, access);
+  CIRRUS_RETURN_IF_ERROR(loaded);
+  const SectionIndex& index = **loaded;
+  const bool is_cleared = index.is_cleared(key);
+  if (!index.may_contain(key, key_hash)) return KeyLocation{.is_cleared = is_cleared};
+  const size_t block = index.find_block(key);
+  const FileExtent extent = get_block_extent(table, section, index, block, block);
+  return KeyLocation{&table, extent.begin, extent.end, is_cleared};
+}
+
 }  // namespace
 
 Status visit_versions(RunSpan runs, BytesView key, Access access, VersionVisitor visit,
                       SearchProgress* progress) {
   const uint64_t key_hash = compute_checksum(key);
+  SearchProgress unshared_progress;
+  if (progress == nullptr) progress = &unshared_progress;
   BlockReader reader;
-  uint64_t unused_mask = 0;
-  uint64_t& skipped_mask = progress != nullptr ? progress->skipped_mask : unused_mask;
   for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
-    const uint64_t run_bit = get_mask_bit(run_index);
-    if ((skipped_mask & run_bit) != 0) continue;
-    const Slice* slice = runs[run_index]->find_slice(key);
-    if (slice == nullptr) {
-      skipped_mask |= run_bit;
-      continue;
-    }
-    const Table& table = *slice->table;
-    const size_t section = table.find_section(key);
-    const Result<std::shared_ptr<const SectionIndex>> loaded = table.load_index(section, access);
-    CIRRUS_RETURN_IF_ERROR(loaded);
-    const SectionIndex& index = **loaded;
-    const bool may_have_row = index.may_contain(key, key_hash);
-    if (may_have_row) {
-      const size_t block = index.find_block(key);
-      const FileExtent extent = get_block_extent(table, section, index, block, block);
-      const Result<BytesView> payload = reader.read_block(table, extent, extent, access, true);
-      CIRRUS_RETURN_IF_ERROR(payload);
+    if ((progress->skipped_run_mask & get_mask_bit(run_index)) != 0) continue;
+    const Result<KeyLocation> location = progress->missed_run_index == run_index
+                                             ? Result<KeyLocation>(progress->missed_location)
+                                             : locate_key(*runs[run_index], key, key_hash, access);
+    CIRRUS_RETURN_IF_ERROR(location);
+    if (const Table* table = location->table) {
+      const FileExtent extent{location->block_begin, location->block_end};
+      const Result<BytesView> payload = reader.read_block(*table, extent, extent, access, true);
+      if (!payload.is_ok()) {
+        progress->missed_run_index = run_index;
+        progress->missed_location = *location;
+        return payload.get_error();
+      }
       EntryCursor rows(*payload);
       rows.seek(key);
-      if (rows.is_malformed()) return table.make_damage_error("a malformed block");
+      if (rows.is_malformed()) return table->make_damage_error("a malformed block");
       if (rows.is_valid() && rows.get_key() == key && !visit(rows.get_kind(), rows.get_value())) {
         break;
       }
+    } else if (!location->is_cleared) {
+      progress->skipped_run_mask |= get_mask_bit(run_index);
     }
-    const bool is_cleared = index.is_cleared(key);
-    if (is_cleared && !visit(EntryKind::key_only, {})) break;
-    if (!may_have_row && !is_cleared) skipped_mask |= run_bit;
+    if (location->is_cleared && !visit(EntryKind::key_only, {})) break;
   }
   return {};
 }

@@ -8,7 +8,8 @@ namespace cirrus::native_engine {
 using VersionVisitor = absl::FunctionRef<bool(EntryKind kind, BytesView value)>;
 
 // Visits the entries of `key`, the newest first. A cleared range appears as a deletion. It skips
-// the runs in the mask of `progress`, and adds those that have no entry.
+// the runs in the mask of `progress`, and adds those that have no entry. A block that it cannot
+// read is recorded there, so that the next call does not search that run again.
 Status visit_versions(RunSpan runs, BytesView key, Access access, VersionVisitor visit,
                       SearchProgress* progress = nullptr);
 

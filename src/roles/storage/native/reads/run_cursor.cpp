@@ -122,14 +122,12 @@ void RunCursor::apply_key_list() {
   const BytesView position = position_.get_view();
   EntryCursor& keys = entries_;
   keys.reset(index_->get_keys());
-  keys.seek(position);
   stage_ = Stage::filtered;
-  if (options_.is_reverse || index_->has_key_prefixes()) {
-    const size_t next_index = keys.get_index();
+  if (keys.seek(position) == SeekResult::after_prefix) return;
+  if (options_.is_reverse) {
     keys.move_to_previous();
     const bool is_prefix = keys.is_valid() && keys.get_kind() == EntryKind::key_prefix;
     if (is_prefix && position.starts_with(keys.get_key())) return;
-    if (!options_.is_reverse) keys.seek_to_index(next_index);
   }
   if (keys.is_malformed()) return;
   if (!keys.is_valid()) return set_position(limit_);
@@ -149,7 +147,11 @@ void RunCursor::apply_key_list() {
 Status RunCursor::load_block() {
   has_needed_entries_ = true;
   const BytesView position = position_.get_view();
-  options_.is_reverse ? separators_.seek(position) : separators_.seek_after(position);
+  if (options_.is_reverse) {
+    separators_.seek(position);
+  } else {
+    separators_.seek_after(position);
+  }
   block_ = separators_.get_index();
   const FileExtent block = get_block_extent(*table_, section_, *index_, block_, block_);
   const FileExtent window = reader_.is_in_window(*table_, block) ? block : choose_window();
@@ -169,7 +171,11 @@ Status RunCursor::load_block() {
 FileExtent RunCursor::choose_window() {
   const bool is_reverse = options_.is_reverse;
   EntryCursor separators(index_->get_separators());
-  is_reverse ? separators.seek_after(limit_) : separators.seek(limit_);
+  if (is_reverse) {
+    separators.seek_after(limit_);
+  } else {
+    separators.seek(limit_);
+  }
   const size_t limit_block = is_reverse ? std::min(separators.get_index(), block_)
                                         : std::max(separators.get_index(), block_);
   const auto get_window = [&](size_t last_block) {

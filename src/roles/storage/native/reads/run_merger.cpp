@@ -8,15 +8,22 @@ using Stream = RunCursor::Stream;
 
 RunMerger::RunMerger(RunSpan runs, ScanOptions options, bool is_oldest, SearchProgress* progress)
     : options_(options), is_oldest_(is_oldest), progress_(progress) {
-  const auto has_ranges = [](const auto& run) { return run->has_cleared_ranges; };
-  cursors_.reserve(runs.size() + std::ranges::count_if(runs, has_ranges));
-  order_.reserve(cursors_.capacity());
-  for (const auto& run : runs) {
-    order_.push_back(&cursors_.emplace_back(*run, Stream::rows, options_));
-    if (!run->has_cleared_ranges) continue;
-    order_.push_back(&cursors_.emplace_back(*run, Stream::cleared_ranges, options_));
-  }
-  for (uint64_t mask = progress == nullptr ? 0 : progress->skipped_mask; mask != 0;
+  const auto visit_runs = [&](auto visit) {
+    const uint64_t skipped_mask = progress == nullptr ? 0 : progress->skipped_run_mask;
+    for (size_t index = 0; index < runs.size(); ++index) {
+      if ((skipped_mask & get_mask_bit(index)) == 0) visit(*runs[index]);
+    }
+  };
+  size_t cursor_count = 0;
+  visit_runs([&](const Run& run) { cursor_count += run.has_cleared_ranges ? 2 : 1; });
+  cursors_.reserve(cursor_count);
+  order_.reserve(cursor_count);
+  visit_runs([&](const Run& run) {
+    order_.push_back(&cursors_.emplace_back(run, Stream::rows, options_));
+    if (!run.has_cleared_ranges) return;
+    order_.push_back(&cursors_.emplace_back(run, Stream::cleared_ranges, options_));
+  });
+  for (uint64_t mask = progress == nullptr ? 0 : progress->skipped_cursor_mask; mask != 0;
        mask &= mask - 1) {
     cursors_.at(std::countr_zero(mask)).skip_to(progress->key);
   }
@@ -151,11 +158,11 @@ bool RunMerger::finish_operands(const RunCursor* older_row) {
 // A cursor that has neither loaded nor missed anything has passed only hidden entries.
 void RunMerger::record_progress() {
   BytesView key = options_.get_stop();
-  progress_->skipped_mask = 0;
+  progress_->skipped_cursor_mask = 0;
   for (size_t index = 0; index < cursors_.size(); ++index) {
     const RunCursor& cursor = cursors_[index];
     if (cursor.has_needed_entries()) continue;
-    progress_->skipped_mask |= get_mask_bit(index);
+    progress_->skipped_cursor_mask |= get_mask_bit(index);
     if (!cursor.is_finished() && options_.is_before(cursor.get_key(), key)) key = cursor.get_key();
   }
   progress_->key = key;

@@ -9,8 +9,8 @@ namespace cirrus::native_engine {
 // cleared ranges, which may overlap and which hide only the rows of runs older than all of these.
 class RunMerger {
  public:
-  // If `is_oldest`, no older run exists, so operands apply to an absent value. The cursors in the
-  // mask of `progress` have no visible entry before its key. A missed block updates it.
+  // If `is_oldest`, no older run exists, so operands apply to an absent value. The skipped runs of
+  // `progress` get no cursors. A missed block updates its mask of cursors.
   RunMerger(RunSpan runs, ScanOptions options, bool is_oldest, SearchProgress* progress = nullptr);
   RunMerger(const RunMerger&) = delete;
   RunMerger& operator=(const RunMerger&) = delete;
