@@ -7,6 +7,7 @@ Each input file holds one report on each line. Exits with status 1 if any run ha
 import argparse
 import json
 import math
+import statistics
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
@@ -58,6 +59,20 @@ def merge_latencies_by_directory(reports: list[Report]) -> Report:
     }
 
 
+def compute_median_latencies(latencies: list[Report]) -> Report:
+    """Returns the median of each quantile, among the `latencies` that have its histogram."""
+    names = dict.fromkeys(name for latency in latencies for name in latency)
+    return {
+        name: {
+            label: statistics.median_high(
+                latency[name][label] for latency in latencies if name in latency
+            )
+            for label in QUANTILES
+        }
+        for name in names
+    }
+
+
 def merge_timelines(reports: list[Report]) -> list[Report]:
     read_only: Counter[int] = Counter()
     writing: Counter[int] = Counter()
@@ -99,6 +114,9 @@ def merge_reports(reports: list[Report]) -> Report:
         "audited": all(report["audited"] for report in reports),
         "start_spread_seconds": round(max(start_times) - min(start_times), 3),
         "latency_ms": merge_latencies(reports),
+        "median_run_latency_ms": compute_median_latencies(
+            [report["latency_ms"] for report in reports]
+        ),
         "max_latency_ms": max(report["max_latency_ms"] for report in reports),
         "longest_gap_of_one_run_ms": max(report["longest_commit_gap_ms"] for report in reports),
         "gaps_of_all_runs": find_common_gaps(reports, len(reports)),

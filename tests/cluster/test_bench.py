@@ -134,6 +134,7 @@ def test_partition_reports_merge(small_cluster, tmp_path):
     assert merged["commits"] == sum(json.loads(line)["commits"] for line in lines)
     medians = [json.loads(line)["latency_ms"]["writing"]["p50"] for line in lines]
     assert min(medians) <= merged["latency_ms"]["writing"]["p50"] <= max(medians)
+    assert merged["median_run_latency_ms"]["writing"]["p50"] == sorted(medians)[1]
 
 
 def test_bad_arguments_are_named(small_cluster):
