@@ -152,9 +152,11 @@ Task<> GenerationSupervisor::wait_for_broken_link() {
   for (;;) {
     std::optional<LinkCheck> check;
     const std::vector<RoleInstance>& proxies = view_.read_version_proxies;
-    co_await race(store_result(stalls_.wait_for_failure(list_needed_links(roles, proxies)), check),
+    const NeededLinks links = list_needed_links(roles, proxies);
+    co_await race(store_result(stalls_.wait_for_failure(links), check),
                   wait_for_other_proxies(proxies));
     if (!check.has_value()) continue;
+    excuse_reached_nodes(roles, links, *check);
     if (std::optional<Fault> fault = record_broken_links(*check)) {
       fault_ = std::move(fault);
       co_return;

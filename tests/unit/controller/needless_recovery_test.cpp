@@ -70,5 +70,34 @@ TEST_F(ProxyLink, ReadVersionProxyWithoutTheSequencerIsReplacedWithoutARecovery)
   EXPECT_EQ(recovery_count, 0);
 }
 
+class LostControllerPing : public ProxyLink {
+ protected:
+  // Cuts the controller off from a node with `role`, and a read version proxy from the sequencer.
+  // Commits need neither link.
+  void cut_links_briefly(RoleKind role) {
+    Process& controller = cluster->find_role(RoleKind::controller);
+    Process& node = find_worker(role);
+    Process& proxy = cluster->find_role(RoleKind::read_version_proxy);
+    Process& sequencer = cluster->find_role(RoleKind::sequencer);
+    ASSERT_EQ((std::set{&controller, &sequencer, &proxy}.size()), 3);
+    get_network().partition({&controller}, {&node});
+    get_network().partition({&proxy}, {&sequencer});
+    get_world().run_for(700ms);
+    get_network().heal();
+    run_transactions(5s);
+    EXPECT_FALSE(has_role(proxy, RoleKind::read_version_proxy));
+  }
+};
+
+TEST_F(LostControllerPing, SequencerThatTheLogsReachIsNotSilent) {
+  cut_links_briefly(RoleKind::sequencer);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(LostControllerPing, LogThatTheSequencerReachesIsNotSilent) {
+  cut_links_briefly(RoleKind::log);
+  EXPECT_EQ(recovery_count, 0);
+}
+
 }  // namespace
 }  // namespace cirrus::simulator

@@ -162,6 +162,17 @@ TEST_F(RoleDemandTest, ReadVersionProxiesLeaveHostsForTheOtherRolesOfAFleet) {
   EXPECT_EQ(run_load(250'000, 62'500, 10s), Counts(19, 10));
 }
 
+TEST_F(RoleDemandTest, FormerlyConfiguredCommitProxiesLeaveTheirHostsToReadVersionProxies) {
+  add_nodes(26, kStateless);
+  add_stateless_nodes(32);
+  ClusterView view;
+  view.state.configuration.commit_proxy_count = 26;
+  view.transaction_roles.commit_proxies.resize(26);
+  view.transaction_roles.sequencer.node.id = 1;
+  registry.get_role_demand().adopt_counts(view);
+  EXPECT_EQ(run_load(250'000, 62'500, 10s), Counts(19, 10));
+}
+
 class LogDemandTest : public RegistryFixture {
  protected:
   struct LogLoad {

@@ -32,6 +32,18 @@ bool has_reached_all_peers(rpc::Call<PingPeersReply>& call) {
   return reply.is_ok() && reply->unreachable_peers.empty();
 }
 
+// Sets the fields that follow from `silent_nodes` and `broken_links`.
+void derive_verdict(const NeededLinks& links, LinkCheck& check) {
+  std::vector<NodeInfo> nodes;
+  for (const auto& [node, peers] : links) {
+    if (check.silent_nodes.contains(node.id)) nodes.push_back(node);
+  }
+  check.silent_availability_zones = list_availability_zones(nodes);
+  check.is_caller_suspect = list_zones(nodes).size() > 1;
+  check.blamed_nodes =
+      check.silent_nodes.empty() ? assign_blame(check.broken_links, true) : check.silent_nodes;
+}
+
 }  // namespace
 
 // The sequencer and every other role call each other, and a proxy also calls the logs.
@@ -104,16 +116,26 @@ Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Durati
       if (std::ranges::count(reply->unreachable_peers, peer.id) > 0) {
         check.broken_links.emplace(node, peer);
       } else {
+        check.reached_nodes.insert(peer.id);
         check.is_caller_cut_off |= std::ranges::count(own_pings.unreachable_peers, peer.id) > 0;
       }
     }
   }
-  std::erase_if(nodes, [&](const NodeInfo& node) { return !check.silent_nodes.contains(node.id); });
-  check.silent_availability_zones = list_availability_zones(nodes);
-  check.is_caller_suspect = list_zones(nodes).size() > 1;
-  check.blamed_nodes =
-      check.silent_nodes.empty() ? assign_blame(check.broken_links, true) : check.silent_nodes;
+  derive_verdict(links, check);
   co_return check;
+}
+
+void excuse_reached_nodes(const GenerationRoles& roles, const NeededLinks& links,
+                          LinkCheck& check) {
+  const NeededLinks generation_links = list_needed_links(roles);
+  for (const auto& [node, peer] : check.broken_links) {
+    const auto entry = generation_links.find(node);
+    if (entry != generation_links.end() && entry->second.contains(peer)) return;
+  }
+  for (const auto& [node, peers] : generation_links) {
+    if (check.reached_nodes.contains(node.id)) check.silent_nodes.erase(node.id);
+  }
+  derive_verdict(links, check);
 }
 
 }  // namespace cirrus::controller

@@ -27,6 +27,7 @@ std::set<NodeId> assign_blame(const BrokenLinks& links, bool should_blame_both);
 struct LinkCheck {
   BrokenLinks broken_links;
   std::set<NodeId> silent_nodes;      // They have not answered the caller.
+  std::set<NodeId> reached_nodes;     // They have answered a peer.
   ZoneSet silent_availability_zones;  // Those that have a silent node.
   // Nodes of several zones are silent, so the fault is probably in the caller's own link.
   bool is_caller_suspect = false;
@@ -40,5 +41,9 @@ struct LinkCheck {
 // Makes each node ping its peers, which also opens those connections.
 Task<LinkCheck> check_links(rpc::Transport& transport, NeededLinks links, Duration timeout,
                             bool is_padded = false);
+
+// Commits continue while all links between `roles` work. A node of those that a peer has reached is
+// then not silent, even if the caller's ping has failed. `check` is the result for `links`.
+void excuse_reached_nodes(const GenerationRoles& roles, const NeededLinks& links, LinkCheck& check);
 
 }  // namespace cirrus::controller

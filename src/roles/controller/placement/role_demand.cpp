@@ -128,9 +128,12 @@ void RoleDemand::adopt_excess_load() {
 
 void RoleDemand::adopt_counts(const ClusterView& view) {
   record_generation(view);
-  if (is_sequencer_apart(view.transaction_roles))
-    commit_cpu_.set_node_count(commit_proxy_count_ + 1);
   const ClusterConfiguration& configuration = view.state.configuration;
+  // A higher configured count separates the sequencer at any load.
+  if (is_sequencer_apart(view.transaction_roles) &&
+      configuration.commit_proxy_count <= kMaxCommitProxiesBesideSequencer) {
+    commit_cpu_.set_node_count(commit_proxy_count_ + 1);
+  }
   if (configuration.read_version_proxy_count == 0) {
     read_version_packets_.set_node_count(view.read_version_proxies.size());
     read_version_cpu_.set_node_count(view.read_version_proxies.size());
@@ -172,8 +175,9 @@ RoleCounts RoleDemand::compute_counts(const ClusterConfiguration& configuration,
 }
 
 uint32_t RoleDemand::count_commit_proxies(const NodePool& pool) const {
-  // If the loss of a machine removed a proxy, its return would cost a second recovery.
-  const uint32_t kept_count = std::min(commit_proxy_count_, pool.host_count / 2);
+  // If the loss of a machine removed a proxy, its return would cost a second recovery. A count
+  // that must change anyway, such as a formerly configured one, leaves the hosts to other proxies.
+  const uint32_t kept_count = commit_proxy_count_ <= pool.host_count / 2 ? commit_proxy_count_ : 0;
   return std::max(limit_count(commit_traffic_, std::max(pool.host_count / 3, kept_count)),
                   std::min(get_commit_node_count() - 1, pool.node_count / 2));
 }
