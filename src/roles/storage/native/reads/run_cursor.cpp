@@ -7,6 +7,8 @@ namespace {
 constexpr uint64_t kMinReadAheadBytes = 5 * kKibibyte;
 constexpr uint64_t kMaxMemoryOnlyReadAheadBytes = 32 * kKibibyte;
 constexpr uint64_t kMaxReadAheadBytes = 256 * kKibibyte;
+// A compaction reads a whole section of the middle or base run at once.
+constexpr uint64_t kMaxLowerRunCompactionBytes = 1 * kMebibyte;
 
 // A range that ends within this many further blocks is read at once, whatever their size.
 constexpr size_t kShortRangeBlockCount = 2;
@@ -114,6 +116,7 @@ Status RunCursor::enter_section() {
   CIRRUS_RETURN_IF_ERROR(index);
   index_ = *std::move(index);
   separators_.reset(index_->get_separators());
+  has_sought_separator_ = false;
   return {};
 }
 
@@ -149,7 +152,10 @@ Status RunCursor::load_block() {
   const BytesView position = position_.get_view();
   if (options_.is_reverse) {
     separators_.seek(position);
-  } else {
+  } else if (std::exchange(has_sought_separator_, true) && separators_.is_valid() &&
+ separators_.get_key() == position) {
+ separators_.move_to_next();
+ } else {
     separators_.seek_after(position);
   }
   block_ = separators_.get_index();
@@ -166,6 +172,19 @@ Status RunCursor::load_block() {
   if (options_.is_reverse) entries_.move_to_previous();
   accept_row();
   return {};
+}
+
+uint64_t RunCursor::choose_read_ahead_bytes(bool is_short_range) const {
+  const bool has_key_list = !index_->get_keys().is_empty();
+  if (options_.access == Access::compaction) {
+    return has_key_list ? kMaxReadAheadBytes : kMaxLowerRunCompactionBytes;
+  }
+  // A short scan finds few rows in a run with a key list.
+  if (window_count_ == 0 && has_key_list) return 0;
+  const uint64_t max_bytes =
+      options_.access == Access::memory_only ? kMaxMemoryOnlyReadAheadBytes : kMaxReadAheadBytes;
+  if (is_short_range) return max_bytes;
+  return std::min(kMinReadAheadBytes << std::min<size_t>(window_count_, 8), max_bytes);
 }
 
 FileExtent RunCursor::choose_window() {
@@ -187,21 +206,11 @@ FileExtent RunCursor::choose_window() {
     const FileExtent block = get_window(block_);
     return (window.end - window.begin) - (block.end - block.begin);
   };
-  const uint64_t max_bytes =
-      options_.access == Access::memory_only ? kMaxMemoryOnlyReadAheadBytes : kMaxReadAheadBytes;
-  uint64_t budget_bytes =
-      std::min(kMinReadAheadBytes << std::min<size_t>(window_count_, 8), max_bytes);
   const bool is_range_limit = limit_ == options_.get_stop();
   const size_t distance = is_reverse ? block_ - limit_block : limit_block - block_;
-  if (options_.access == Access::compaction ||
-      (is_range_limit && distance <= kShortRangeBlockCount)) {
-    budget_bytes = max_bytes;
-  }
-  // A short scan finds few rows in a run with a key list.
-  if (window_count_++ == 0 && !index_->get_keys().is_empty() &&
-      options_.access != Access::compaction) {
-    budget_bytes = 0;
-  }
+  const uint64_t budget_bytes =
+      choose_read_ahead_bytes(is_range_limit && distance <= kShortRangeBlockCount);
+  ++window_count_;
   size_t last_block = block_;
   while (last_block != limit_block) {
     const size_t next_block = is_reverse ? last_block - 1 : last_block + 1;

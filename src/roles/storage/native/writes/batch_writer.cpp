@@ -85,7 +85,7 @@ Status write_entries(RunWriter& writer, const std::vector<MutationSpan>& row_spa
     for (size_t index = 0; index < rows.size(); ++index) {
       const MutationView& later_row = rows[std::min(index + kPrefetchDistance, rows.size() - 1)];
       __builtin_prefetch(later_row.key.data());
-      __builtin_prefetch(later_row.value.data());
+      prefetch_bytes(later_row.value.data(), later_row.value.size());
       const MutationView& row = rows[index];
       for (; !ranges.empty() && ranges.front().begin <= row.key; ranges = ranges.subspan(1)) {
         CIRRUS_RETURN_IF_ERROR(writer.add_cleared_range(ranges.front()));

@@ -3,7 +3,8 @@
 namespace cirrus::native_engine {
 namespace {
 
-constexpr size_t kWriteBytes = 256 * kKibibyte;
+// Most CPU time of a smaller write is fixed, and a larger one delays the disk's other requests.
+constexpr size_t kWriteBytes = 512 * kKibibyte;
 
 // A block has at least this many times the bytes of its separator, which bounds the index.
 constexpr size_t kMinBlockBytesPerSeparatorByte = 8;
