@@ -54,18 +54,25 @@ size_t find_direct_alignment(const FileDescriptor& file) {
   return alignment == 0 ? 4 * kKibibyte : alignment;
 }
 
-void release_blocks_gradually(const FileDescriptor& file) {
+bool truncate_gradually(const FileDescriptor& file, off_t size, off_t new_size) {
   constexpr off_t kStepBytes = 2 * kMebibyte;
   constexpr int kPauseFactor = 6;
   constexpr Duration kMaxPause = 200ms;
-  struct stat status{};
-  if (fstat(file.get(), &status) != 0 || status.st_nlink != 0) return;
-  for (off_t size = status.st_size - kStepBytes; size > 0; size -= kStepBytes) {
+  while (size > new_size) {
+    size = std::max(size - kStepBytes, new_size);
     const Instant start_time = std::chrono::steady_clock::now();
-    if (ftruncate(file.get(), size) != 0) return;
+    if (TEMP_FAILURE_RETRY(ftruncate(file.get(), size)) != 0) return false;
     const Duration step_duration = std::chrono::steady_clock::now() - start_time;
-    std::this_thread::sleep_for(std::min(kPauseFactor * step_duration, kMaxPause));
+    if (size > new_size)
+      std::this_thread::sleep_for(std::min(kPauseFactor * step_duration, kMaxPause));
   }
+  return true;
+}
+
+void release_blocks_gradually(const FileDescriptor& file) {
+  struct stat status{};
+  if (fstat(file.get(), &status) == 0 && status.st_nlink == 0)
+    truncate_gradually(file, status.st_size, 0);
 }
 
 }  // namespace cirrus

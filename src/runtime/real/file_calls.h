@@ -33,4 +33,7 @@ size_t find_direct_alignment(const FileDescriptor& file);
 // however slow the disk's discards are. A file that a checkpoint still links stays intact.
 void release_blocks_gradually(const FileDescriptor& file);
 
+// Likewise shrinks a file of `size` bytes, if that is above `new_size`. A failure sets errno.
+bool truncate_gradually(const FileDescriptor& file, off_t size, off_t new_size);
+
 }  // namespace cirrus

@@ -4,6 +4,7 @@
 
 #include "roles/storage/conversion/engine_conversion.h"
 #include "roles/storage/engine_selection.h"
+#include "roles/storage/native/files/posix_environment.h"
 #include "roles/storage/native/native_engine.h"
 #include "roles/storage/persistence/readable_rows.h"
 #include "roles/storage/rocksdb/rocksdb_engine.h"
@@ -106,6 +107,28 @@ TEST_F(EngineSpace, RemovalThatLacksSpaceIsRepeated) {
   environment->is_full = false;
   ASSERT_TRUE(run_maintenance(*engine).is_ok());
   EXPECT_EQ(std::ranges::count_if(device_.image.list_files(), is_engine_table_path), 0);
+}
+
+TEST(TableReuse, EndsTheFileAfterTheNewBytesAndSparesTheLinkOfACheckpoint) {
+  const TemporaryDirectory directory;
+  PosixFileSystem file_system(directory.get_path() + "/data");
+  ASSERT_TRUE(file_system.create_and_lock_root().is_ok());
+  const auto environment = native_engine::make_posix_environment(file_system);
+  const auto write_table = [](const auto& output, BytesView content) {
+    ASSERT_TRUE(output.is_ok() && (*output)->append(content).is_ok() && (*output)->sync().is_ok());
+  };
+  const auto read_file = [&](const std::string& path) {
+    return *(*file_system.open_file(path, OpenMode::existing))->read(0, 8 * kMebibyte);
+  };
+  write_table(environment->create_table("first"), Bytes(5 * kMebibyte, 'x'));
+  write_table(environment->reuse_table("first", "second"), "new");
+  EXPECT_TRUE(
+      file_system.open_file("first", OpenMode::existing).has_error(ErrorCode::file_not_found));
+  EXPECT_EQ(read_file("second"), "new");
+
+  ASSERT_TRUE(environment->link_table("second", "checkpoint").is_ok());
+  EXPECT_FALSE(environment->reuse_table("second", "third").is_ok());
+  EXPECT_EQ(read_file("second"), "new");
 }
 
 class DescriptorLimit : public testing::TestWithParam<EngineFormat> {

@@ -1,5 +1,6 @@
 #include "roles/storage/native/native_engine.h"
 
+#include "roles/storage/native/files/spare_tables.h"
 #include "unit/engines/engine_fixture.h"
 
 namespace cirrus::simulator {
@@ -14,7 +15,20 @@ class ObservedEnvironment final : public native_engine::Environment {
     if (const auto action = std::exchange(compaction_action, nullptr)) action();
   }
 
+  Result<std::unique_ptr<native_engine::TableOutput>> create_table(
+      const std::string& path) override {
+    ++created_table_count;
+    return Environment::create_table(path);
+  }
+  Result<std::unique_ptr<native_engine::TableOutput>> reuse_table(
+      const std::string& old_path, const std::string& path) override {
+    ++reused_table_count;
+    return Environment::reuse_table(old_path, path);
+  }
+
   std::function<void()> compaction_action;
+  size_t created_table_count = 0;
+  size_t reused_table_count = 0;
 };
 
 class NativeEngine : public testing::Test {
@@ -150,6 +164,43 @@ TEST_F(NativeEngine, OverwritesOfLargeValuesKeepSpaceBounded) {
     write_batch(make_batch(first, kLargeRowCount, kStride, 10'000));
     if (index >= kStride) ASSERT_LT(get_space_amplification(), 1.5) << index;
   }
+  EXPECT_TRUE(has_expected_rows());
+}
+
+TEST_F(NativeEngine, NewTablesOverwriteObsoleteOnesAndIdlenessDeletesTheRest) {
+  load_rows();
+  environment_->created_table_count = 0;
+  for (int batch_count = 0; batch_count < 60; ++batch_count) write_batch(draw_overwrites(800));
+  EXPECT_GT(environment_->reused_table_count, 2 * environment_->created_table_count);
+  const auto count_unnamed_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const std::string& path : device_.image.list_files()) {
+      if (is_engine_table_path(path))
+        byte_count += *(*file_system_.open_file(path, OpenMode::existing))->get_size();
+    }
+    return byte_count - engine_->count_file_bytes();
+  };
+  EXPECT_LT(count_unnamed_bytes(), engine_->count_file_bytes() / 25);
+  for (uint64_t age = 0; age < native_engine::SpareTables::kMaxAge; ++age) {
+    ASSERT_TRUE(run_maintenance(*engine_).is_ok());
+  }
+  EXPECT_EQ(count_unnamed_bytes(), 0);
+  reopen_engine();
+  EXPECT_TRUE(engine_->verify().is_ok());
+  EXPECT_TRUE(has_expected_rows());
+}
+
+// The sections have 512 KiB.
+TEST_F(NativeEngine, CompactionReadsEachSectionOfTheBaseAtOnce) {
+  options_.write_buffer_bytes = 32 * kMebibyte;
+  reopen_engine();
+  load_rows();
+  const uint64_t section_count = engine_->count_file_bytes() / (512 * kKibibyte) + 2;
+  ASSERT_TRUE(write_without_maintenance(*engine_, draw_overwrites(kRowCount / 2)).is_ok());
+  file_system_.take_work();
+  ASSERT_TRUE(run_maintenance(*engine_).is_ok());
+  // The run of the batch has half as many sections, and takes up to three reads for each.
+  EXPECT_LT(file_system_.take_work().read_count, 3 * section_count);
   EXPECT_TRUE(has_expected_rows());
 }
 

@@ -9,6 +9,9 @@ namespace {
 // Above this backlog, removals are not paced.
 constexpr size_t kMaxPacedTableCount = 64;
 
+// Spare tables never raise the weight of all tables above this percentage of the base run's.
+constexpr uint64_t kMaxTablePercent = 140;
+
 constexpr uint64_t kSpaceCheckIntervalBytes = 1 * kMebibyte;
 
 // Far above any real number, and far below an overflow.
@@ -140,6 +143,9 @@ void TableStore::publish_runs(std::shared_ptr<RunSet> runs,
   runs->build_section_map();
   std::vector<std::shared_ptr<const Table>> known_tables =
       std::exchange(live_tables_, runs->list_tables());
+  uint64_t weight = 0;
+  for (const std::shared_ptr<const Table>& table : live_tables_) weight += table->get_weight();
+  live_table_weight_ = weight;
   for (const Slice& slice : written_slices) known_tables.push_back(slice.table);
   {
     const std::scoped_lock lock(current_mutex_);
@@ -188,23 +194,57 @@ WriteGate TableStore::make_write_gate(uint64_t reserve_divisor,
   };
 }
 
+// One compaction frees about as many tables as the next one writes.
+uint64_t TableStore::compute_max_spare_weight() const {
+  const Result<DiskSpace> space = get_file_system().get_space();
+  if (!space.is_ok() || space->available_bytes < 2 * compute_disk_reserve(space->total_bytes))
+    return 0;
+  const std::shared_ptr<const RunSet> runs = get_current();
+  const RunSpan base = runs->get_runs(kBaseRunId, kBaseRunId);
+  const uint64_t max_weight = base.empty() ? 0 : base.front()->weight * kMaxTablePercent / 100;
+  const uint64_t weight = runs->get_weight();
+  return std::min({weight / SpareTables::kWeightDivisor,
+                   max_weight - std::min(max_weight, live_table_weight_.load()),
+                   kCompactionBatchCount * Layout(options_, weight).table_bytes});
+}
+
 Result<bool> TableStore::delete_obsolete_file() {
   if (!is_writable_) return false;
+  SpareTables& spare_tables = context_.spare_tables;
+  if (!spare_tables.is_empty()) {
+    if (const auto number = spare_tables.take_table_for_deletion(compute_max_spare_weight())) {
+      return remove_obsolete_table(*number);
+    }
+  }
   std::unique_lock lock(obsolete_mutex_);
   // Only a RunSet that still has the table could add a reference.
   const auto entry = std::ranges::find_if(
       obsolete_tables_, [](const ObsoleteTable& entry) { return entry.table.use_count() <= 1; });
-  if (entry == obsolete_tables_.end()) return false;
+  if (entry == obsolete_tables_.end()) {
+    spare_tables.advance_age();
+    return false;
+  }
   ObsoleteTable obsolete = std::move(*entry);
   obsolete_tables_.erase(entry);
+  lock.unlock();
+  const uint64_t weight = obsolete.table == nullptr ? 0 : obsolete.table->get_weight();
+  obsolete.table.reset();
+  if (weight < Layout(options_, 0).table_bytes / 4 || weight > compute_max_spare_weight()) {
+    return remove_obsolete_table(obsolete.number);
+  }
+  spare_tables.add_table(obsolete.number, weight);
+  return true;
+}
+
+Result<bool> TableStore::remove_obsolete_table(uint64_t number) {
+  std::unique_lock lock(obsolete_mutex_);
   const bool is_paced = obsolete_tables_.size() < kMaxPacedTableCount;
   lock.unlock();
-  obsolete.table.reset();
   const Status status =
-      context_.environment->remove_table(context_.get_table_path(obsolete.number), is_paced);
+      context_.environment->remove_table(context_.get_table_path(number), is_paced);
   if (status.is_ok()) return true;
   lock.lock();
-  obsolete_tables_.push_back(std::move(obsolete));
+  obsolete_tables_.push_back({number});
   return status.get_error();
 }
 

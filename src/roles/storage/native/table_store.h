@@ -10,7 +10,8 @@ namespace cirrus::native_engine {
 
 // Owns the engine's directory: the current RunSet, the manifest that names it, and the files that
 // it no longer needs. Thread-safe; all members but the getters block.
-// Invariant: a table is removed only if neither copy of the manifest names it and no read uses it.
+// Invariant: a table is removed or reused only if neither copy of the manifest names it and no read
+// uses it.
 class TableStore {
  public:
   TableStore(std::shared_ptr<Environment> environment, EngineOptions options);
@@ -59,6 +60,8 @@ class TableStore {
 
   FileSystem& get_file_system() const { return context_.environment->get_file_system(); }
   Status create_empty_store();
+  uint64_t compute_max_spare_weight() const;
+  Result<bool> remove_obsolete_table(uint64_t number);
   void publish_runs(std::shared_ptr<RunSet> runs, const std::vector<Slice>& written_slices);
 
   const EngineOptions options_;
@@ -71,6 +74,7 @@ class TableStore {
   std::optional<KeyRangeList> removed_ranges_;
   std::vector<std::shared_ptr<const Table>> live_tables_;
   std::atomic<bool> is_writable_ = false;
+  std::atomic<uint64_t> live_table_weight_ = 0;  // With the parts that no slice uses.
 
   mutable std::mutex current_mutex_;
   std::shared_ptr<RunSet> current_;  // It never changes once it is here.

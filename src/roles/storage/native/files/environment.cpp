@@ -25,15 +25,20 @@ class FileInput final : public TableInput {
 
 class FileOutput final : public TableOutput {
  public:
-  explicit FileOutput(std::unique_ptr<File> file) : file_(std::move(file)) {}
+  FileOutput(std::unique_ptr<File> file, uint64_t old_size)
+      : file_(std::move(file)), old_size_(old_size) {}
 
   Status append(BytesView bytes) override {
     return file_->write(std::exchange(size_, size_ + bytes.size()), bytes);
   }
-  Status sync() override { return file_->sync(); }
+  Status sync() override {
+    if (size_ < old_size_) CIRRUS_RETURN_IF_ERROR(file_->resize(size_));
+    return file_->sync();
+  }
 
  private:
   std::unique_ptr<File> file_;
+  uint64_t old_size_;
   uint64_t size_ = 0;
 };
 
@@ -48,7 +53,17 @@ Result<std::unique_ptr<TableInput>> Environment::open_table(const std::string& p
 Result<std::unique_ptr<TableOutput>> Environment::create_table(const std::string& path) {
   Result<std::unique_ptr<File>> file = file_system_.open_file(path, OpenMode::truncate);
   CIRRUS_RETURN_IF_ERROR(file);
-  return std::make_unique<FileOutput>(*std::move(file));
+  return std::make_unique<FileOutput>(*std::move(file), 0);
+}
+
+Result<std::unique_ptr<TableOutput>> Environment::reuse_table(const std::string& old_path,
+                                                              const std::string& path) {
+  Result<std::unique_ptr<File>> file = file_system_.open_file(old_path, OpenMode::existing);
+  CIRRUS_RETURN_IF_ERROR(file);
+  const Result<uint64_t> size = (*file)->get_size();
+  CIRRUS_RETURN_IF_ERROR(size);
+  CIRRUS_RETURN_IF_ERROR(file_system_.rename(old_path, path));
+  return std::make_unique<FileOutput>(*std::move(file), *size);
 }
 
 Status Environment::link_table(const std::string& path, const std::string& new_path) {

@@ -29,6 +29,7 @@ class TableOutput {
  public:
   virtual ~TableOutput() = default;
   virtual Status append(BytesView bytes) = 0;
+  // Ends the file after the appended bytes, and makes it durable.
   virtual Status sync() = 0;
 };
 
@@ -43,6 +44,10 @@ class Environment {
 
   virtual Result<std::unique_ptr<TableInput>> open_table(const std::string& path);
   virtual Result<std::unique_ptr<TableOutput>> create_table(const std::string& path);
+  // Renames the obsolete table `old_path` to `path`, whose output overwrites it. It refuses a file
+  // with another link. After a failure, nothing has changed.
+  virtual Result<std::unique_ptr<TableOutput>> reuse_table(const std::string& old_path,
+                                                           const std::string& path);
 
   // Gives `new_path` the durable content of the immutable file `path`.
   virtual Status link_table(const std::string& path, const std::string& new_path);

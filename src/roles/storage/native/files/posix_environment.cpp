@@ -1,6 +1,7 @@
 #include "roles/storage/native/files/posix_environment.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <thread>
 
@@ -20,8 +21,11 @@ constexpr Duration kMaxBurst = 4ms;
 
 class PosixOutput final : public TableOutput {
  public:
-  PosixOutput(FileDescriptor file, std::string display_path, IoCallTimer& timer)
-      : file_(std::move(file)), path_(std::move(display_path)), timer_(timer) {}
+  PosixOutput(FileDescriptor file, off_t old_size, std::string display_path, IoCallTimer& timer)
+      : file_(std::move(file)),
+        old_size_(old_size),
+        path_(std::move(display_path)),
+        timer_(timer) {}
 
   // The writeback starts at once, so that the final sync causes no burst on the disk.
   Status append(BytesView bytes) override {
@@ -40,12 +44,14 @@ class PosixOutput final : public TableOutput {
   }
 
   Status sync() override {
+    if (!truncate_gradually(file_, old_size_, size_)) return make_file_error("truncate", path_);
     if (timer_.time_call([&] { return fdatasync(file_.get()); }) == 0) return {};
     return make_file_error("sync", path_);
   }
 
  private:
   FileDescriptor file_;
+  off_t old_size_;
   std::string path_;
   IoCallTimer& timer_;
   off_t size_ = 0;
@@ -73,7 +79,19 @@ class PosixEnvironment final : public Environment {
   Result<std::unique_ptr<TableOutput>> create_table(const std::string& path) override {
     FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
     if (!file.is_valid()) return make_path_error("create", path);
-    return std::make_unique<PosixOutput>(std::move(file), get_display_path(path), timer_);
+    return std::make_unique<PosixOutput>(std::move(file), 0, get_display_path(path), timer_);
+  }
+
+  Result<std::unique_ptr<TableOutput>> reuse_table(const std::string& old_path,
+                                                   const std::string& path) override {
+    FileDescriptor file = open_file(old_path, O_WRONLY);
+    struct stat status{};
+    if (!file.is_valid() || fstat(file.get(), &status) != 0)
+      return make_path_error("open", old_path);
+    if (status.st_nlink != 1) return make_path_error("reuse", old_path, EMLINK);
+    CIRRUS_RETURN_IF_ERROR(time_call([&] { return get_file_system().rename(old_path, path); }));
+    return std::make_unique<PosixOutput>(std::move(file), status.st_size, get_display_path(path),
+                                         timer_);
   }
 
   // Some file systems have no hard links.

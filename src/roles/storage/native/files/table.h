@@ -2,6 +2,7 @@
 
 #include "roles/storage/native/files/block_cache.h"
 #include "roles/storage/native/files/environment.h"
+#include "roles/storage/native/files/spare_tables.h"
 #include "roles/storage/native/format/records.h"
 #include "roles/storage/native/format/section_index.h"
 
@@ -17,6 +18,7 @@ struct TableContext {
   std::string directory;
   BlockCache<Bytes> row_blocks;
   IndexCache indexes;
+  SpareTables spare_tables{};
   std::atomic<size_t> directory_bytes = 0;  // The memory of all open tables.
   std::atomic<uint64_t> missed_block_count = 0;
   std::atomic<uint64_t> next_table_number = 0;

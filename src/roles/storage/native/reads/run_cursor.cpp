@@ -153,9 +153,9 @@ Status RunCursor::load_block() {
   if (options_.is_reverse) {
     separators_.seek(position);
   } else if (std::exchange(has_sought_separator_, true) && separators_.is_valid() &&
- separators_.get_key() == position) {
- separators_.move_to_next();
- } else {
+             separators_.get_key() == position) {
+    separators_.move_to_next();
+  } else {
     separators_.seek_after(position);
   }
   block_ = separators_.get_index();

@@ -93,7 +93,7 @@ class RunCursor {
   size_t block_ = 0;
   std::optional<size_t> window_last_block_;  // In the direction of the scan.
   bool is_window_final_ = false;             // No later block has rows of the range.
-  bool has_sought_separator_ = false;  // In the current section.
+  bool has_sought_separator_ = false;        // In the current section.
   size_t window_count_ = 0;
   size_t unloaded_skip_count_ = 0;  // Since the last block was loaded.
   EntryCursor separators_;

@@ -78,6 +78,14 @@ EntryKind get_entry_kind(MutationType type) {
   return type == MutationType::merge ? EntryKind::operands : EntryKind::key_only;
 }
 
+uint64_t count_row_bytes(const std::vector<MutationSpan>& row_spans) {
+  uint64_t byte_count = 0;
+  for (const MutationSpan rows : row_spans) {
+    for (const MutationView& row : rows) byte_count += row.key.size() + row.value.size();
+  }
+  return byte_count;
+}
+
 Status write_entries(RunWriter& writer, const std::vector<MutationSpan>& row_spans,
                      std::span<const KeyRangeView> ranges) {
   constexpr size_t kPrefetchDistance = 8;
@@ -124,7 +132,7 @@ Status write_batch_run(TableStore& store, MutationSpan batch, WriteGate gate) {
   remaining.remove_from_runs(kBaseRunId, UINT64_MAX, wide_ranges);
 
   RunWriter writer(store.get_context(), layout, kFirstUpperRunId, remaining.get_runs(),
-                   std::move(gate));
+                   std::move(gate), count_row_bytes(rows));
   CIRRUS_RETURN_IF_ERROR(write_entries(writer, rows, narrow_ranges));
   return store.commit_change(writer, [&](RunSet& runs) {
     runs.remove_from_runs(kBaseRunId, UINT64_MAX, wide_ranges);

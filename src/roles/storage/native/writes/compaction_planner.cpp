@@ -27,8 +27,9 @@ constexpr double kMinUpperShare = 1.0 / 48;
 // A sweep passes over partitions whose priority is below this share of the highest.
 constexpr double kMinPriorityShare = 0.75;
 
-// Tables are rewritten while their unused parts exceed this share of the used ones.
-constexpr double kMaxUnusedShare = 1.0 / 6;
+// Tables are rewritten while their unused parts exceed this share of the used ones. With the spare
+// tables they take a sixth.
+constexpr double kMaxUnusedShare = 1.0 / 6 - 1.0 / SpareTables::kWeightDivisor;
 
 // The rate doubles for each 2 batches of backlog, and for each tier of runs above the usual count.
 constexpr double kMinBytesPerSecond = 64 * kMebibyte;

@@ -74,8 +74,8 @@ Status Compactor::run_job(const RunSet& runs, const Layout& layout, CompactionJo
   const bool is_base = job.output_run_id == kBaseRunId;
   const KeyRange range = job.range;
   Layout output_layout = layout;
-  output_layout.table_bytes =
-      choose_table_bytes(sum_section_weights(inputs, {range.begin, range.end}), layout);
+  const uint64_t input_bytes = sum_section_weights(inputs, {range.begin, range.end});
+  output_layout.table_bytes = choose_table_bytes(input_bytes, layout);
   const auto pace = [&](uint64_t byte_count) {
     const bool is_urgent = is_batch_waiting_ || is_stopped_;
     store_.get_context().environment->pace_compaction(
@@ -83,7 +83,7 @@ Status Compactor::run_job(const RunSet& runs, const Layout& layout, CompactionJo
   };
   RunWriter writer(store_.get_context(), output_layout, job.output_run_id,
                    runs.get_runs_below(job.output_run_id),
-                   store_.make_write_gate(kReserveDivisor, pace));
+                   store_.make_write_gate(kReserveDivisor, pace), input_bytes);
   RunMerger merger(inputs, {{range.begin, range.end}, false, Access::compaction}, is_base);
   while (merger.move_to_next()) {
     if (is_stopped_.load(std::memory_order_relaxed)) return {};

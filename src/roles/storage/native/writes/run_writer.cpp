@@ -1,5 +1,6 @@
 #include "roles/storage/native/writes/run_writer.h"
 
+#include "base/probe.h"
 #include "roles/storage/native/reads/point_lookup.h"
 
 namespace cirrus::native_engine {
@@ -25,12 +26,13 @@ TableFormat choose_format(const Layout& layout, uint64_t run_id) {
 }  // namespace
 
 RunWriter::RunWriter(TableContext& context, const Layout& layout, uint64_t run_id,
-                     RunSpan older_runs, WriteGate gate)
+                     RunSpan older_runs, WriteGate gate, uint64_t expected_weight)
     : context_(context),
       layout_(layout),
       format_(choose_format(layout, run_id)),
       older_runs_(older_runs),
       gate_(std::move(gate)),
+      expected_weight_(expected_weight),
       random_(context.next_table_number) {}
 
 // The next opening finds a file whose removal has failed.
@@ -57,6 +59,20 @@ bool RunWriter::should_end_table() const {
   return table_->get_weight() + table_->get_section().get_weight() >= layout_.table_bytes;
 }
 
+Result<std::unique_ptr<TableOutput>> RunWriter::create_output(uint64_t number) {
+  Environment& environment = *context_.environment;
+  const std::string path = context_.get_table_path(number);
+  if (const std::optional<uint64_t> spare_number = context_.spare_tables.take_table_for_reuse(
+          std::min(expected_weight_, layout_.table_bytes))) {
+    CIRRUS_PROBE("a new table overwrites an obsolete one");
+    const std::string spare_path = context_.get_table_path(*spare_number);
+    Result<std::unique_ptr<TableOutput>> output = environment.reuse_table(spare_path, path);
+    if (output.is_ok()) return output;
+    static_cast<void>(environment.remove_table(spare_path, false));
+  }
+  return environment.create_table(path);
+}
+
 Status RunWriter::prepare_entry(BytesView key) {
   if (should_end_section(key)) {
     const bool is_table_full = should_end_table();
@@ -69,8 +85,7 @@ Status RunWriter::prepare_entry(BytesView key) {
   }
   if (table_ == nullptr) {
     const uint64_t number = table_numbers_.emplace_back(context_.next_table_number++);
-    Result<std::unique_ptr<TableOutput>> output =
-        context_.environment->create_table(context_.get_table_path(number));
+    Result<std::unique_ptr<TableOutput>> output = create_output(number);
     CIRRUS_RETURN_IF_ERROR(output);
     table_ = std::make_unique<TableBuilder>(context_, number, *std::move(output), format_, gate_);
     table_->begin_section(key);
@@ -126,6 +141,7 @@ Status RunWriter::finish_table() {
   const Result<std::shared_ptr<const Table>> table = table_->finish_table();
   CIRRUS_RETURN_IF_ERROR(table);
   slices_.emplace_back(*table);
+  expected_weight_ -= std::min(expected_weight_, (*table)->get_weight());
   table_.reset();
   return {};
 }

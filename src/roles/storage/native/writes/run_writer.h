@@ -12,9 +12,10 @@ namespace cirrus::native_engine {
 // destroyed, unless keep_files() was called. All members block, and none is valid after an error.
 class RunWriter {
  public:
-  // The entries will hide rows of `older_runs`, which must outlive the writer.
+  // The entries will hide rows of `older_runs`, which must outlive the writer. `expected_weight`
+  // is an estimate for all entries, or 0.
   RunWriter(TableContext& context, const Layout& layout, uint64_t run_id, RunSpan older_runs,
-            WriteGate gate);
+            WriteGate gate, uint64_t expected_weight = 0);
   RunWriter(const RunWriter&) = delete;
   RunWriter& operator=(const RunWriter&) = delete;
   ~RunWriter();
@@ -40,6 +41,7 @@ class RunWriter {
  private:
   bool should_end_section(BytesView key) const;
   bool should_end_table() const;
+  Result<std::unique_ptr<TableOutput>> create_output(uint64_t number);
   Status prepare_entry(BytesView key);
   Status finish_section(BytesView end_key);
   Status finish_table();
@@ -50,6 +52,7 @@ class RunWriter {
   TableFormat format_;
   RunSpan older_runs_;
   WriteGate gate_;
+  uint64_t expected_weight_;  // Of the entries after the finished tables.
 
   std::vector<uint64_t> table_numbers_;
   std::vector<Slice> slices_;
