@@ -88,6 +88,28 @@ The slow proxy had at most 16% of the commits, so the others' p99 is at least th
 | Payloads first, order afterwards | A variant [gained nothing](parallel-payloads.md) on real machines, and it still waits for every log. |
 | A majority of each group acknowledges | It would shorten the tail, but a recovery could no longer proceed from one replica. |
 
+## Pacing and counts do not shorten the tail
+
+The second fleet run had a p50 of 5.3, 8.5 and 55 ms in the queue, resolution and logging, and 12 ms for a confirmation. These arguments give about the same (simulated; seeds 1 and 2):
+
+```
+commit_fan_out_benchmark --proxies 16 --read-version-proxies 13 --groups 5 --packet-costs --stall-fraction 0.17 --stall-ms 20 \
+    --rate 10000 --clients 200 --keys 200000 --seconds 8 --warmup-seconds 2
+```
+
+| Change, each alone | Mean queue | Mean logging | Writing p50 | Writing p99 | Verdict |
+|---|---|---|---|---|---|
+| None | 6.8; 7.8 | 60; 59 | 93; 94 | 227; 223 | |
+| 16 open batches, a quarter of the oldest one's age apart | 5.4; 4.9 | 59; 60 | 90; 93 | 229; 215 | Not kept: a recovery would leave twice as many outcomes unknown. |
+| A log spaces its reports by an eighth of the commit lag | 7.6; 7.9 | 63; 57 | 97; 92 | 244; 221 | Not kept. It saves packets at the sequencer, whose machine this run does not saturate. |
+| 10 commit proxies | 10.4; 8.0 | 54; 53 | 90; 88 | 234; 215 | Kept: a formerly configured count now falls to a third of the hosts, which frees 6 of 32 for read version proxies. |
+| 3 groups | 7.8; 6.7 | 52; 50 | 88; 83 | 227; 213 | Not kept: the logs would hold 40% less time for a backup or an absent member. |
+| 2 groups | 6.2; 5.0 | 45; 47 | 76; 80 | 244; 279 | Not kept |
+| 10 commit proxies and 3 groups together | 6.4; 8.0 | 41; 47 | 74; 83 | 211; 215 | |
+
+**No row moves the p99**, because the longest stall of n machines grows only with the logarithm of n. A quorum of logs would, but a commit must be durable on every log of its generation.
+A group cannot skip a version either: at this rate nearly every batch has mutations for each. Confirmations already take turns among the groups, and a later one answers the earlier batches.
+
 ## Design: stream relays
 
 A relay is a role without a disk. It caches the newest entries of one partition of the team streams, from one log of one generation. A stream's

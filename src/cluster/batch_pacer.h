@@ -4,7 +4,9 @@
 #include <cstddef>
 #include <utility>
 
+#include "base/probe.h"
 #include "base/time.h"
+#include "cluster/connection_counter.h"
 
 namespace cirrus {
 
@@ -18,10 +20,17 @@ struct PacingOptions {
   // Slow batches are half of their latency apart, until all proxies of one kind together start one
   // in this interval. Their own packets may be what slows the machines that answer them.
   Duration congested_interval{};
+  // Fewer active connections never wait for ticks, so that a lone client's bursts do not slow it.
+  size_t min_tick_connection_count = 8;
 };
 
 // Spaces out one proxy's batches. A batch costs many messages whatever its size, so the interval
 // follows the measured rate and the measured latency of the batches. An idle proxy adds no delay.
+//
+// If many connections fill the batches, these also start only at ticks of the process's clock. A
+// tick lasts at most half as long as a connection takes between its requests, so clients that send
+// without a pause hardly wait for it. The lengths of all ticks differ by powers of two. The commit
+// proxy and the read version proxy of one process therefore reach a log in the same packet.
 class BatchPacer {
  public:
   BatchPacer(const PacingOptions& options, size_t proxy_count, size_t log_group_count)
@@ -33,6 +42,7 @@ class BatchPacer {
                                                                      : min_interval_),
         max_interval_(options.max_interval),
         congested_interval_(options.congested_interval * static_cast<int64_t>(proxy_count)),
+        min_tick_connection_count_(options.min_tick_connection_count),
         interval_(min_interval_) {}
 
   // A higher latency lengthens the interval only by an eighth of itself.
@@ -40,20 +50,35 @@ class BatchPacer {
     return 2 * std::max(kMaxLatencyInterval, congested_interval_);
   }
 
-  void count_transactions(size_t count) { transaction_count_ += count; }
+  void record_request(uint64_t connection_id, size_t transaction_count, Instant now) {
+    connections_.record_request(connection_id, now);
+    ++request_count_;
+    transaction_count_ += transaction_count;
+  }
+
+  size_t get_connection_count() const { return connections_.get_count(); }
 
   Duration get_delay(Instant now, bool is_contended) const {
-    return std::max(batch_time_ + get_interval(is_contended) - now, Duration());
+    Instant start_time = batch_time_ + get_interval(is_contended);
+    if (!is_contended && tick_ > 0s) {
+      const Instant time = batch_time_ + tick_ + tick_ / 2;
+      start_time = std::max(start_time, time - time.time_since_epoch() % tick_);
+    }
+    return std::max(start_time - now, Duration());
   }
 
   void record_batch_start(Instant now) {
     batch_time_ = now;
     ++open_batch_count_;
-    if (now - period_start_ < kMeasurementPeriod) return;
-    const double rate = static_cast<double>(std::exchange(transaction_count_, 0)) /
-                        to_seconds(now - std::exchange(period_start_, now));
+    ++batch_count_;
+    const Duration period = now - period_start_;
+    if (period < kMeasurementPeriod) return;
+    const double rate = static_cast<double>(transaction_count_) / to_seconds(period);
     const double load = std::min(1.0, rate / full_rate_);
     interval_ = std::max(min_interval_, from_seconds(to_seconds(max_interval_) * load));
+    tick_ = choose_tick(period);
+    period_start_ = now;
+    transaction_count_ = request_count_ = batch_count_ = 0;
   }
 
   void record_batch_end(Duration latency) {
@@ -65,6 +90,23 @@ class BatchPacer {
   static constexpr Duration kMeasurementPeriod = 50ms;
   // The most that the whole latency of a network adds to the interval, at a low rate too.
   static constexpr Duration kMaxLatencyInterval = 3ms;
+
+  // Smaller batches may consist of requests that depend on each other.
+  static constexpr size_t kMinTickBatchSize = 3;
+
+  // Returns zero if batches need not wait for ticks. A long `period` has ended a pause.
+  Duration choose_tick(Duration period) const {
+    if (period >= 2 * kMeasurementPeriod || request_count_ < kMinTickBatchSize * batch_count_ ||
+        get_connection_count() < min_tick_connection_count_) {
+      return {};
+    }
+    const Duration request_gap = period * static_cast<int64_t>(get_connection_count()) /
+                                 static_cast<int64_t>(request_count_);
+    CIRRUS_PROBE("batches wait for ticks");
+    Duration tick = max_interval_;
+    while (tick > request_gap / 2) tick /= 2;
+    return tick;
+  }
 
   // Under contention latency limits the throughput, so batches overlap more. They are still spread
   // evenly, because a long pause would follow a burst that reaches the limit of open batches.
@@ -80,12 +122,18 @@ class BatchPacer {
   Duration contended_interval_;
   Duration max_interval_;
   Duration congested_interval_;
+  size_t min_tick_connection_count_;
   Duration interval_;
+  Duration tick_{};
   Duration latency_{};  // Of the last batch that has ended.
   size_t open_batch_count_ = 0;
   Instant batch_time_;
   Instant period_start_;
+  ConnectionCounter connections_;
+  // Since period_start_.
   size_t transaction_count_ = 0;
+  size_t request_count_ = 0;
+  size_t batch_count_ = 0;
 };
 
 }  // namespace cirrus

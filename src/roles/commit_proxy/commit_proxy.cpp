@@ -80,7 +80,9 @@ class CommitProxy final : public Role {
 
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
     // Pacing delays every tenant, so one tenant must not be able to raise it for the others.
-    if (!queue_.is_dominant(request.tenant)) state_.count_arrival();
+    if (!queue_.is_dominant(request.tenant)) {
+      state_.record_arrival(responder.get_connection_id(), get_time());
+    }
     const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
     if (!summary.is_ok()) return responder.fail(summary.get_error());
     expiry_gate_.add_transaction(

@@ -39,7 +39,9 @@ class ProxyState {
   // `metadata` is that of the generation's start version.
   OpenProxySessionRequest open_session(Metadata metadata);
 
-  void count_arrival() { pacer_.count_transactions(1); }
+  void record_arrival(uint64_t connection_id, Instant now) {
+    pacer_.record_request(connection_id, 1, now);
+  }
 
   // The next granted batch carries them. Beyond a limit they are dropped.
   void add_feed_trims(std::vector<FeedTrim> trims);

@@ -34,8 +34,8 @@ VersionBatcher::VersionBatcher(RoleContext context, const ReadVersionProxyOption
 
 void VersionBatcher::add_request(const ReadVersionRequest& request,
                                  rpc::Responder<ReadVersionReply> responder) {
-  pacer_.count_transactions(request.transaction_count);
-  active_connections_.record_request(responder.get_connection_id(), context_.runtime.get_time());
+  pacer_.record_request(responder.get_connection_id(), request.transaction_count,
+                        context_.runtime.get_time());
   const TenantId tenant = responder.get_principal().tenant;
   std::optional<TenantSlots::Slot> slot = slots_.try_acquire(tenant);
   size_t& queued_count = queued_request_counts_[responder.get_connection_id()];
@@ -81,7 +81,7 @@ Duration VersionBatcher::compute_batch_delay() const {
   const Duration delay = pacer_.get_delay(now, is_contended_);
   if (is_contended_) return delay;
   const size_t connection_count =
-      active_connections_.get_count() * context_.views.get()->read_version_proxies.size();
+      pacer_.get_connection_count() * context_.views.get()->read_version_proxies.size();
   const Duration interval =
       std::min(options_.interval_per_connection * static_cast<int64_t>(connection_count),
                options_.pacing.max_interval);

@@ -10,7 +10,6 @@
 #include "protocol/proxy_messages.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/read_version_proxy/client_balancer.h"
-#include "roles/read_version_proxy/connection_counter.h"
 #include "roles/read_version_proxy/last_write_query.h"
 #include "roles/read_version_proxy/read_version_proxy.h"
 #include "rpc/responder.h"
@@ -74,7 +73,6 @@ class VersionBatcher {
   HealthReporter& health_;
   std::shared_ptr<const ClusterView> view_;  // Of the generation that this proxy serves.
   BatchPacer pacer_;
-  ConnectionCounter active_connections_;
   Instant last_send_time_;
   ClientBalancer balancer_;
   TenantSlots slots_;

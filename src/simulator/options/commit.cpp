@@ -13,6 +13,7 @@ void randomize_pacing(Random& random, PacingOptions& options) {
   options.max_interval = random.draw_duration(0ms, 10ms);
   options.full_transactions_per_second = 1000;
   options.congested_interval = options.max_interval / 2;
+  options.min_tick_connection_count = 1;
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
-#include "roles/read_version_proxy/connection_counter.h"
+#include "cluster/connection_counter.h"
 
 #include <gtest/gtest.h>
 
-namespace cirrus::read_version_proxy {
+namespace cirrus {
 namespace {
 
 TEST(ConnectionCounter, CountsTheDistinctConnectionsOfTheLastPeriod) {
@@ -17,4 +17,4 @@ TEST(ConnectionCounter, CountsTheDistinctConnectionsOfTheLastPeriod) {
 }
 
 }  // namespace
-}  // namespace cirrus::read_version_proxy
+}  // namespace cirrus

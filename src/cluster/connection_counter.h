@@ -5,7 +5,7 @@
 #include "base/hash_map.h"
 #include "base/time.h"
 
-namespace cirrus::read_version_proxy {
+namespace cirrus {
 
 // Counts the connections that have sent a request in the last complete period.
 class ConnectionCounter {
@@ -29,4 +29,4 @@ class ConnectionCounter {
   size_t count_ = 0;
 };
 
-}  // namespace cirrus::read_version_proxy
+}  // namespace cirrus
