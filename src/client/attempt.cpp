@@ -86,6 +86,20 @@ Task<Status> Attempt::prepare_reads() {
       *read_version_, tenant_->min_read_version, escape_bytes(tenant_entry_->name));
 }
 
+ReadContext Attempt::get_read_context() const {
+  CIRRUS_ASSERT(is_prepared());
+  // The delays of a long chain of dependent reads would add up.
+  constexpr uint64_t kMaxDelayedReadCount = 4;
+  const Duration tolerated_delay =
+      served_request_count_ < kMaxDelayedReadCount && !follows_conflict_
+          ? context_.read_versions.get_pacer().get_tolerated_delay(context_.runtime.get_time()) / 2
+          : Duration();
+  return {.tenant = tenant_->id,
+          .version = *read_version_,
+          .is_known_committed = !is_version_set_,
+          .tolerated_delay_microseconds = static_cast<uint32_t>(tolerated_delay / 1us)};
+}
+
 Claims& Attempt::get_claims() {
   if (claims_ == nullptr) claims_ = std::make_unique<Claims>(context_.transport);
   return *claims_;
@@ -99,6 +113,7 @@ void Attempt::request_read_version() {
   requested_version_ =
       tenant_ == nullptr ? context_.read_versions.request_read_version()
                          : context_.read_versions.request_read_version(tenant_->conflicting_commit);
+  if (follows_conflict_) context_.read_versions.get_pacer().expedite_request();
 }
 
 // The attempt keeps its permit meanwhile, which limits the rate of the tenant's refused reads. The
@@ -140,6 +155,7 @@ bool Attempt::should_speculate() {
   // A read that is too late for the attempt's request joins the next one, if that still saves time.
   const bool is_version_due =
       requested_version_.has_value() &&
+      !context_.read_versions.get_pacer().is_unsent(version_request_time_) &&
       (requested_version_->is_ready() || context_.runtime.get_time() - version_request_time_ >
                                              context_.read_versions.get_latency() / 2);
   return !is_version_due && tenant_->speculation.admit_read();
@@ -280,6 +296,8 @@ Task<Status> Attempt::run_tenant_commit(const TenantCommit& tenant_commit,
 
 Task<Status> Attempt::send_commit(size_t size_limit_bytes) {
   CIRRUS_CO_RETURN_IF_ERROR(writes_.fit_size_limit(size_limit_bytes));
+  const RequestPacer::ActiveTransaction committing(context_.read_versions.get_pacer(),
+                                                   context_.runtime.get_time());
   writes_.merge_tenant_map_reads();
   CommitRequest& request = writes_.get_request();
   if (!is_prepared()) {

@@ -22,11 +22,14 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   class ReadGuard {
    public:
     explicit ReadGuard(boost::intrusive_ptr<Attempt> attempt) : attempt_(std::move(attempt)) {
-      ++attempt_->running_read_count_;
+      if (++attempt_->running_read_count_ > 1) return;
+      DatabaseContext& context = attempt_->context_;
+      attempt_->reading_.emplace(context.read_versions.get_pacer(), context.runtime.get_time());
     }
     ReadGuard(ReadGuard&&) = default;
     ~ReadGuard() {
       if (attempt_ != nullptr && --attempt_->running_read_count_ == 0) {
+        attempt_->reading_.reset();
         attempt_->progressed_.notify_all();
       }
     }
@@ -170,10 +173,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   const boost::local_shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
 
   // Requires: is_prepared().
-  ReadContext get_read_context() const {
-    CIRRUS_ASSERT(is_prepared());
-    return {tenant_->id, *read_version_, !is_version_set_};
-  }
+  ReadContext get_read_context() const;
 
   // Reads like StorageReader::read_shard(). Requires: the tenant is bound.
   template <typename Request>
@@ -230,6 +230,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   bool is_skipping_claimed_ = false;
   bool is_commit_started_ = false;
   uint32_t running_read_count_ = 0;
+  std::optional<RequestPacer::ActiveTransaction> reading_;  // While a read runs.
   uint32_t admission_guard_count_ = 0;
   std::optional<ReadAdmission::Permit> permit_;
   uint32_t pending_request_count_ = 0;

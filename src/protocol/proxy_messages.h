@@ -16,8 +16,11 @@ struct ReadVersionReply {
   Version version = 0;
   LastWrites last_writes;            // Of the request's `first_reads`.
   bool should_redraw_proxy = false;  // This proxy has more than its share of the requests.
+  // A client whose transactions can wait should send its requests this far apart.
+  uint32_t request_interval_microseconds = 0;
   // Field 4 must stay unused, because clients of 0.3.0 read it as the version of an accepted loss.
-  CIRRUS_FIELDS((1, version), (2, last_writes), (3, should_redraw_proxy));
+  CIRRUS_FIELDS((1, version), (2, last_writes), (3, should_redraw_proxy),
+                (5, request_interval_microseconds));
 };
 
 // One request serves every transaction that the client batched into it.

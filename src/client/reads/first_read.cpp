@@ -21,7 +21,9 @@ ReadContext make_speculative_context(const DatabaseContext& database, const Tena
   const Duration age =
       observation.time.has_value() ? database.runtime.get_time() - *observation.time : kNoTimeout;
   // A read has half the hops of a read version, and may wait twice: for its turn and for a disk.
-  const Duration tolerated_delay = database.read_versions.get_latency() / 4;
+  const Duration tolerated_delay =
+      std::max(database.read_versions.get_latency() / 4,
+               database.read_versions.get_pacer().get_tolerated_delay(database.runtime.get_time()));
   return {.tenant = tenant.id,
           .version = observation.version,
           .max_version = age > kMaxObservationAge ? std::numeric_limits<Version>::max()

@@ -22,6 +22,7 @@ const ReadVersionBatcher::Batch& ReadVersionBatcher::get_unsent_batch() {
 
 Future<Result<Version>> ReadVersionBatcher::request_read_version() {
   ++request_.transaction_count;
+  pacer_.record_transaction(runtime_.get_time());
   return get_unsent_batch().version;
 }
 
@@ -39,6 +40,7 @@ Future<Result<Version>> ReadVersionBatcher::request_read_version(
   if (!min_version.has_value() || min_version->is_ready()) return request_read_version();
   // A hot key is idle until its next writer has a read version.
   if (!std::exchange(is_unsent_batch_urgent_, true)) can_send_.notify_all();
+  pacer_.expedite_request();
   const Future<Result<Version>> result;
   tasks_.spawn(raise_version(request_read_version(), *min_version, result));
   return result;
@@ -55,14 +57,21 @@ Task<> ReadVersionBatcher::raise_version(Future<Result<Version>> read_version,
 }
 
 // While batches have only a few transactions, a wait adds latency and saves hardly any request.
-bool ReadVersionBatcher::can_send_batch() const {
+bool ReadVersionBatcher::is_below_batch_limit() const {
   constexpr uint32_t kSmallBatchSize = 3;
   return is_unsent_batch_urgent_ || sent_batch_count_ < options_.max_read_version_batches ||
          sent_transaction_count_ < kSmallBatchSize * options_.max_read_version_batches;
 }
 
+bool ReadVersionBatcher::can_send_batch() const {
+  return is_below_batch_limit() && pacer_.get_delay(runtime_.get_time()) == Duration();
+}
+
 Task<> ReadVersionBatcher::send_batch() {
-  while (!can_send_batch()) co_await can_send_.wait();
+  while (!can_send_batch()) {
+    const Duration delay = pacer_.get_delay(runtime_.get_time());
+    co_await can_send_.wait(delay > Duration() ? delay : kNoTimeout);
+  }
   co_await wait_for_phase(TurnPhase::end_of_turn);
 
   const Instant send_time = runtime_.get_time();
@@ -71,6 +80,7 @@ Task<> ReadVersionBatcher::send_batch() {
   sent_transaction_count_ += transaction_count;
   ++sent_batch_count_;
   is_unsent_batch_urgent_ = false;
+  pacer_.record_request(send_time);
   batch_sent_.notify_all();
   ReadVersionRequest request = std::exchange(request_, {.transaction_count = 0});
   const Batch batch = *std::exchange(unsent_batch_, std::nullopt);
@@ -86,6 +96,7 @@ Task<> ReadVersionBatcher::send_batch() {
   }
   batch.last_writes.set_value(reply.is_ok() ? std::move(reply->last_writes) : LastWrites{});
   if (!reply.is_ok()) co_return batch.version.set_value(reply.get_error());
+  pacer_.set_interval(reply->request_interval_microseconds * 1us);
   if (reply->should_redraw_proxy) tasks_.spawn(proxies_.move_to_another_instance());
   observation_.record(reply->version, runtime_.get_time());
   batch.version.set_value(reply->version);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/connection/proxy_caller.h"
+#include "client/reads/request_pacer.h"
 #include "protocol/proxy_messages.h"
 #include "runtime/future.h"
 
@@ -45,7 +46,7 @@ class ReadVersionBatcher {
 
   // Adds `read` to the batch that has not been sent yet. Returns nothing if it exceeds a limit.
   std::optional<Validation> request_validation(const FirstRead& read);
-  // Whether that batch waits for the answer to an earlier one.
+  // Whether that batch waits for the pacer, or for the answer to an earlier one.
   bool is_batch_delayed() const { return unsent_batch_.has_value() && !can_send_batch(); }
   // Resumes in the turn that sends that batch, before its sockets are flushed.
   Suspension wait_until_batch_is_sent() { return batch_sent_.wait(); }
@@ -60,6 +61,8 @@ class ReadVersionBatcher {
 
   // Of the latest request.
   Duration get_latency() const { return latency_; }
+  RequestPacer& get_pacer() { return pacer_; }
+  const RequestPacer& get_pacer() const { return pacer_; }
 
  private:
   struct Batch {
@@ -70,6 +73,7 @@ class ReadVersionBatcher {
   const Batch& get_unsent_batch();
   Task<> raise_version(Future<Result<Version>> read_version, Future<Version> min_version,
                        Future<Result<Version>> result);
+  bool is_below_batch_limit() const;
   bool can_send_batch() const;
   Task<> send_batch();
   Status check_history(Version known_version, Version read_version);
@@ -87,6 +91,7 @@ class ReadVersionBatcher {
   bool is_unsent_batch_urgent_ = false;
   Condition can_send_;
   Condition batch_sent_;
+  RequestPacer pacer_{can_send_};
   TaskGroup tasks_;
 };
 

@@ -88,6 +88,12 @@ Duration VersionBatcher::compute_batch_delay() const {
   return std::max(delay, last_send_time_ + interval - now);
 }
 
+Duration VersionBatcher::compute_request_interval(Duration batch_latency) const {
+  return std::min(options_.request_interval_per_connection *
+                      static_cast<int64_t>(active_connections_.get_count()),
+                  std::max(options_.max_request_interval, batch_latency));
+}
+
 Task<> VersionBatcher::send_batches() {
   while (true) {
     while (!next_batch_.has_value()) co_await has_next_batch_.wait();
@@ -122,12 +128,14 @@ Task<> VersionBatcher::run_batch(uint64_t batch_index) {
       std::min(context_.runtime.get_time() - send_time, pacer_.get_max_paced_latency()));
   is_contended_ = result.is_ok() && result->is_contended;
   if (is_contended_) context_.runtime.request_polling();
+  const Duration request_interval =
+      compute_request_interval(context_.runtime.get_time() - send_time);
   const auto begin =
       result.is_ok() ? sent_batches_.begin() : sent_batches_.lower_bound(batch_index);
   const auto end = sent_batches_.upper_bound(batch_index);
   for (auto& [index, batch] : std::ranges::subrange(begin, end)) {
     release_requests(batch);
-    batch.send_result(result, balancer_);
+    batch.send_result(result, balancer_, request_interval);
   }
   sent_batches_.erase(begin, end);
 }
@@ -143,13 +151,14 @@ void VersionBatcher::release_requests(const Batch& batch) {
 }
 
 void VersionBatcher::Batch::send_result(const Result<CommittedVersionReply>& reply,
-                                        ClientBalancer& balancer) {
+                                        ClientBalancer& balancer, Duration request_interval) {
   query->collect_replies();
   for (Request& request : requests) {
     if (reply.is_ok()) {
       request.responder.reply({reply->committed_version,
                                query->get_last_writes(request.first_reads),
-                               balancer.should_redirect(request.responder.get_connection_id())});
+                               balancer.should_redirect(request.responder.get_connection_id()),
+                               static_cast<uint32_t>(request_interval / 1us)});
     } else {
       request.responder.fail(reply.get_error());
     }

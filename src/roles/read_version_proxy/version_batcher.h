@@ -49,7 +49,8 @@ class VersionBatcher {
   };
 
   struct Batch {
-    void send_result(const Result<CommittedVersionReply>& reply, ClientBalancer& balancer);
+    void send_result(const Result<CommittedVersionReply>& reply, ClientBalancer& balancer,
+                     Duration request_interval);
 
     std::vector<Request> requests;
     VersionFuture result;
@@ -60,6 +61,7 @@ class VersionBatcher {
 
   Batch& get_next_batch();
   Duration compute_batch_delay() const;
+  Duration compute_request_interval(Duration batch_latency) const;
   Task<> send_batches();
   Task<> run_batch(uint64_t batch_index);
   void release_requests(const Batch& batch);

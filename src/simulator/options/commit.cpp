@@ -29,7 +29,10 @@ void randomize_options(Random& random, SequencerOptions& options) {
 }
 
 void randomize_options(Random& random, ReadVersionProxyOptions& options) {
-  if (random.draw_boolean(0.3)) randomize_pacing(random, options.pacing);
+  if (random.draw_boolean(0.3)) {
+    randomize_pacing(random, options.pacing);
+    options.request_interval_per_connection = options.pacing.max_interval;
+  }
   if (random.draw_boolean(0.3)) options.max_batches_in_flight = random.draw_between(1, 8);
   if (random.draw_boolean(0.1)) options.max_queued_requests = random.draw_between(2, 10);
   if (random.draw_boolean(0.3)) options.min_balanced_requests_per_second = 1;
