@@ -17,6 +17,9 @@ constexpr size_t kMaxHelloBytes = 1024;
 constexpr size_t kInitialBufferBytes = 2 * kKibibyte;
 constexpr size_t kMaxRetainedBufferBytes = 512 * kKibibyte;
 
+// One TLS record. More output would save no further write.
+constexpr size_t kMaxDeferredBytes = 16 * kKibibyte;
+
 // Large frames tend to come in series, and fresh pages cost more than the copy into them.
 constexpr Duration kLargeBufferLifetime = 1s;
 
@@ -60,6 +63,7 @@ Task<> Channel::wait_until_idle(Duration timeout) {
 
 size_t Channel::finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_id) {
   end_frame(output_, frame_offset, kind, call_id);
+  output_deadline_ = Instant::min();
   report_buffer_growth();
   has_output_.notify_all();
   const BytesView payload = BytesView(output_).substr(frame_offset + sizeof(FrameHeader));
@@ -278,6 +282,11 @@ void Channel::refuse_input(Connection& connection, const Error& error) {
   close(error);
 }
 
+bool Channel::should_defer_output() const {
+  return runtime_.get_time() < output_deadline_ && output_.size() < kMaxDeferredBytes &&
+         has_pending_replies();
+}
+
 Task<> Channel::write_frames(Connection& connection) {
   for (Instant last_large_output_time;;) {
     while (output_.empty()) {
@@ -288,6 +297,10 @@ Task<> Channel::write_frames(Connection& connection) {
       co_await has_output_.wait(get_idle_timeout(output_.capacity()));
     }
     co_await wait_for_phase(TurnPhase::flush);
+    while (should_defer_output()) {
+      co_await has_output_.wait(output_deadline_ - runtime_.get_time());
+      co_await wait_for_phase(TurnPhase::flush);
+    }
 
     for (bool was_blocked = false; get_unsent_byte_count() > 0;) {
       const auto written = connection.write_some(BytesView(output_).substr(sent_byte_count_));
@@ -309,6 +322,7 @@ Task<> Channel::write_frames(Connection& connection) {
 
     if (output_.size() > kMaxRetainedBufferBytes) last_large_output_time = runtime_.get_time();
     output_.clear();
+    output_deadline_ = Instant::max();
     sent_byte_count_ = 0;
     has_recent_output_ = true;
   }

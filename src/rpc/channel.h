@@ -123,6 +123,14 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
     return finish_frame(frame_offset, kind, call_id);
   }
 
+  // The same, but the frame may wait until `deadline` to share a write with the replies that are
+  // still pending on this channel.
+  void send_frame_by(Instant deadline, FrameKind kind, uint32_t call_id, const auto& payload) {
+    deadline = std::min(deadline, output_deadline_);
+    send_frame(kind, call_id, payload);
+    output_deadline_ = deadline;
+  }
+
   bool is_closed() const { return close_error_.has_value(); }
   const std::optional<Error>& get_close_error() const { return close_error_; }
   void close(const Error& error);
@@ -157,6 +165,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   // Requests an empty frame with the call id `probe_id`, and returns its kind.
   virtual FrameKind send_probe(uint32_t probe_id) = 0;
   virtual bool has_open_calls() const = 0;
+  virtual bool has_pending_replies() const { return false; }
   virtual size_t get_max_input_frame_bytes() const { return options_.max_frame_bytes; }
   virtual bool should_pause_input() const { return false; }
   // Called after each read that ends within a frame. `is_new` says that it has begun that frame.
@@ -187,6 +196,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   size_t finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_id);
   Task<> read_frames(Connection& connection);
   Task<> write_frames(Connection& connection);
+  bool should_defer_output() const;
   Task<> close_on_corrupt_frame_size(const PeerConnection& peer);
   Result<size_t> read_input(Connection& connection);
   Result<size_t> dispatch_frames(BytesView input);
@@ -203,6 +213,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   bool has_consumed_input_ = false;
   Instant last_large_input_time_;
   Bytes output_;
+  Instant output_deadline_ = Instant::max();  // The earliest one of the frames in output_.
   size_t sent_byte_count_ = 0;
   uint64_t transferred_byte_count_ = 0;  // In both directions.
   bool has_recent_output_ = false;

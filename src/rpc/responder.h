@@ -15,11 +15,13 @@ class ReplyHandle {
   ReplyHandle(ReplyHandle&& other) noexcept
       : channel_(std::move(other.channel_)),
         call_id_(std::exchange(other.call_id_, 0)),
-        request_bytes_(other.request_bytes_) {}
+        request_bytes_(other.request_bytes_),
+        deadline_(other.deadline_) {}
   ReplyHandle& operator=(ReplyHandle&& other) noexcept {
     channel_.swap(other.channel_);
     std::swap(call_id_, other.call_id_);
     std::swap(request_bytes_, other.request_bytes_);
+    std::swap(deadline_, other.deadline_);
     return *this;
   }
   ~ReplyHandle() {
@@ -52,12 +54,16 @@ class ReplyHandle {
     return payload_bytes;
   }
 
+  // Lets the reply wait until `deadline` for the other replies to the same client.
+  void allow_deferral(Instant deadline) { deadline_ = deadline; }
+
   // Calls after the first reply or failure have no effect.
   void fail(const Error& error) { finish(FrameKind::failure, error); }
 
  protected:
   void finish(FrameKind kind, const auto& payload) {
-    if (call_id_ != 0) channel_->send_frame(kind, std::exchange(call_id_, 0), payload);
+    if (call_id_ != 0)
+      channel_->send_frame_by(deadline_, kind, std::exchange(call_id_, 0), payload);
   }
 
   boost::intrusive_ptr<ServerChannel> channel_;
@@ -65,6 +71,7 @@ class ReplyHandle {
 
  private:
   uint32_t request_bytes_;
+  Instant deadline_ = Instant::min();
 };
 
 template <typename Reply>

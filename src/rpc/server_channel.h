@@ -111,6 +111,7 @@ class ServerChannel final : public Channel {
   Task<> wait_for_handshake_timeout(Connection& socket, const HandshakeQueue::Ticket& ticket);
   Task<> close_when_idle(Connection& connection);
   bool has_open_calls() const override { return pending_request_bytes_ > 0; }
+  bool has_pending_replies() const override { return get_unary_request_bytes() > 0; }
   Task<Error> refuse_peer(PeerConnection& peer, Error error);
   Task<> close_when_evicted(const PeerConnection& peer);
   Status handle_frame(const Frame& frame) override;

@@ -159,9 +159,11 @@ void ReadService::serve_range_reads() {
   range_reads_.clear();
 }
 
-void ReadService::record_tolerated_delay(const ReadContext& context) {
-  state_.get_runtime().tolerate_input_delay(std::min<Duration>(
-      context.tolerated_delay_microseconds * 1us, state_.options.max_input_delay));
+void ReadService::record_tolerated_delay(const ReadContext& context, rpc::ReplyHandle& handle) {
+  const Duration delay = std::min<Duration>(context.tolerated_delay_microseconds * 1us,
+                                            state_.options.max_input_delay);
+  state_.get_runtime().tolerate_input_delay(delay);
+  handle.allow_deferral(get_time() + delay);
 }
 
 void ReadService::choose_version(ReadContext& context) const {
@@ -194,7 +196,7 @@ void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& res
   const TenantId tenant = request.context.tenant;
   choose_version(request.context);
   if (!accept(admit_read(request.context, responder.get_principal()), responder)) return;
-  record_tolerated_delay(request.context);
+  record_tolerated_delay(request.context, responder);
   const bool can_run =
       reader_.has_version(get_read_point(request.context)) && turns_.can_run(tenant, responder);
   if (can_run && try_get_value(request, responder)) return;
@@ -257,7 +259,7 @@ Task<> ReadService::finish_get_value(GetValueRequest request, ValueResponder res
 }
 
 void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& responder) {
-  record_tolerated_delay(request.context);
+  record_tolerated_delay(request.context, responder);
   choose_version(request.context);
   const ReadContext& context = request.context;
   if (!accept(admit_read(context, responder.get_principal()), responder)) return;

@@ -50,7 +50,7 @@ class ReadService {
 
   void choose_version(ReadContext& context) const;
   Status admit_read(const ReadContext& context, const rpc::Principal& caller);
-  void record_tolerated_delay(const ReadContext& context);
+  void record_tolerated_delay(const ReadContext& context, rpc::ReplyHandle& handle);
   Task<Status> wait_for_version(ReadPoint point);
 
   void serve_value_read(GetValueRequest& request, ValueResponder& responder);
