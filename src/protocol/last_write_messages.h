@@ -49,7 +49,9 @@ struct FindLastWritesRequest {
   using Reply = LastWrites;
 
   FirstReadList reads;
-  CIRRUS_FIELDS((1, reads));
+  // The highest one that the proxy knows, or 0. The reads are at most slightly older.
+  Version committed_version = 0;
+  CIRRUS_FIELDS((1, reads), (2, committed_version));
 };
 
 }  // namespace cirrus

@@ -11,8 +11,10 @@ LastWriteQuery::Slice LastWriteQuery::add_reads(const FirstReadList& reads) {
 }
 
 void LastWriteQuery::send_requests(rpc::Transport& transport,
-                                   const std::vector<RoleInstance>& resolvers) {
+                                   const std::vector<RoleInstance>& resolvers,
+                                   Version committed_version) {
   if (request_.reads.empty()) return;
+  request_.committed_version = committed_version;
   for (const RoleInstance& resolver : resolvers) {
     calls_.push_back(transport.call(resolver.get_endpoint(), request_));
   }

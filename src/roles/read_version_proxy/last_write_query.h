@@ -17,7 +17,8 @@ class LastWriteQuery {
   };
 
   Slice add_reads(const FirstReadList& reads);
-  void send_requests(rpc::Transport& transport, const std::vector<RoleInstance>& resolvers);
+  void send_requests(rpc::Transport& transport, const std::vector<RoleInstance>& resolvers,
+                     Version committed_version);
 
   // Returns once every resolver has answered, or one has taken longer than `timeout`.
   Task<> wait_for_replies(Duration timeout);

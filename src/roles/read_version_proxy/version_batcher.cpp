@@ -179,7 +179,7 @@ Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint
   auto version_call =
       context_.transport.call(sequencer.get_endpoint(), CommittedVersionRequest{request_count});
   // In this order, a resolver beside the sequencer has resolved the version that is returned.
-  query.send_requests(context_.transport, view_->transaction_roles.resolvers);
+  query.send_requests(context_.transport, view_->transaction_roles.resolvers, committed_version_);
   std::vector<rpc::Call<ConfirmOpenReply>> confirmations;
   confirmations.reserve(logs.size());
   for (const RoleInstance& log : logs) {
@@ -203,6 +203,7 @@ Task<Result<CommittedVersionReply>> VersionBatcher::fetch_confirmed_version(uint
     // These are all logs, and they acknowledge to the commit proxies before the sequencer knows.
     reply->committed_version = std::max(reply->committed_version, durable_version);
   }
+  committed_version_ = std::max(committed_version_, reply->committed_version);
   context_.witness.record_commit(view_->get_generation(), reply->committed_version);
   co_return reply;
 }

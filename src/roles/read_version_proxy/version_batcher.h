@@ -80,6 +80,7 @@ class VersionBatcher {
   TenantSlots slots_;
   TenantSlots first_read_slots_;
   HashMap<uint64_t, size_t> queued_request_counts_;  // By connection id.
+  Version committed_version_ = 0;                    // The highest confirmed one.
   bool is_contended_ = false;
   std::optional<Batch> next_batch_;
   Condition has_next_batch_;

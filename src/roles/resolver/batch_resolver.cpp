@@ -65,11 +65,15 @@ ResolveReply BatchResolver::resolve_batch(const ResolveRequest& request) {
   return reply;
 }
 
-LastWrites BatchResolver::find_last_writes(const FirstReadList& reads) {
+LastWrites BatchResolver::find_last_writes(const FindLastWritesRequest& request) {
+  const FirstReadList& reads = request.reads;
+  const Version commit_lag = request.committed_version == 0
+                                 ? 0
+                                 : std::max<Version>(version_ - request.committed_version, 0);
   LastWrites result{version_};
   result.versions.reserve(reads.size());
   visit_prefetched(conflicts_, reads, [&](const FirstRead& read) {
-    result.versions.push_back(conflicts_.find_last_write(read));
+    result.versions.push_back(conflicts_.find_last_write(read, commit_lag));
   });
   return result;
 }

@@ -14,7 +14,7 @@ class BatchResolver {
                 Instant now, uint64_t hash_seed = 0);
 
   ResolveReply resolve_batch(const ResolveRequest& request);
-  LastWrites find_last_writes(const FirstReadList& reads);
+  LastWrites find_last_writes(const FindLastWritesRequest& request);
   bool are_reads_current(const ConflictRanges& transaction) {
     return !conflicts_.is_too_old(transaction) &&
            !conflicts_.find_conflict(transaction).has_value();

@@ -10,7 +10,7 @@
 namespace cirrus::resolver {
 namespace {
 
-// A first read is rarely this far behind the resolver, so earlier writes are not worth a scan.
+// A first read is rarely this far behind the commits, so earlier writes are not worth a scan.
 constexpr Version kScanHorizon = kVersionsPerSecond / 10;
 // Limits the scans for one tenant to about 2% of a core.
 constexpr int64_t kScanStepsPerVersion = 2;
@@ -107,7 +107,7 @@ void ConflictSet::record_writes(const ConflictRanges& transaction) {
   if (transaction.has_unlisted_writes) writes.unlisted_write_version = version_;
 }
 
-Version ConflictSet::find_last_write(const FirstRead& read) {
+Version ConflictSet::find_last_write(const FirstRead& read, Version commit_lag) {
   if (read.range.begin >= read.range.end || !is_owned(read)) return LastWrites::kUnknown;
   Version version = std::max(oldest_read_version_, unlisted_write_version_);
   version = find_last_handover(read.tenant, read.range, version);
@@ -115,8 +115,8 @@ Version ConflictSet::find_last_write(const FirstRead& read) {
   if (entry == tenants_.end()) return version;
   TenantWrites& writes = entry->second;
   if (read.range.is_single_key()) version = std::max(version, find_last_key_write(read));
-  return std::max(
-      {version, writes.unlisted_write_version, scan_for_last_write(writes, read.range)});
+  return std::max({version, writes.unlisted_write_version,
+                   scan_for_last_write(writes, read.range, commit_lag)});
 }
 
 Version ConflictSet::find_last_key_write(const FirstRead& read) {
@@ -125,9 +125,12 @@ Version ConflictSet::find_last_key_write(const FirstRead& read) {
   return slot.has_key(read.tenant, key_hash) ? slot.version : slot.evicted_version;
 }
 
-Version ConflictSet::scan_for_last_write(TenantWrites& writes, KeyRangeView range) const {
-  const Version horizon = std::max(version_ - kScanHorizon, oldest_read_version_);
-  const Version charge_version = std::max(writes.scan_charge_version, horizon);
+Version ConflictSet::scan_for_last_write(TenantWrites& writes, KeyRangeView range,
+                                         Version commit_lag) const {
+  // What delays the commits also delays their way to the storage nodes.
+  const Version horizon = std::max(version_ - 2 * commit_lag - kScanHorizon, oldest_read_version_);
+  const Version charge_version =
+      std::max({writes.scan_charge_version, version_ - kScanHorizon, oldest_read_version_});
   const int64_t max_step_count =
       (version_ - charge_version) * kScanStepsPerVersion / kScansPerAllowance;
   int64_t step_count = max_step_count;

@@ -47,8 +47,9 @@ class ConflictSet {
   // Records that the current batch may change any key. That causes no conflict.
   void record_unlisted_writes() { unlisted_write_version_ = version_; }
 
-  // Returns a version after which no batch so far has changed the result of `read`.
-  Version find_last_write(const FirstRead& read);
+  // Returns a version after which no batch so far has changed the result of `read`. The
+  // committed version is `commit_lag` below the last batch.
+  Version find_last_write(const FirstRead& read, Version commit_lag = 0);
 
   size_t get_history_byte_size() const { return budget_.used_bytes; }
   size_t get_tenant_count() const { return tenants_.size(); }
@@ -89,7 +90,7 @@ class ConflictSet {
   bool has_conflict(TenantWrites& writes, const ConflictRanges& transaction, KeyRangeView read);
   bool is_key_written(TenantWrites& writes, const ConflictRanges& transaction, KeyRangeView read);
   Version find_last_key_write(const FirstRead& read);
-  Version scan_for_last_write(TenantWrites& writes, KeyRangeView range) const;
+  Version scan_for_last_write(TenantWrites& writes, KeyRangeView range, Version commit_lag) const;
   bool is_owned(const FirstRead& read) const;
   // Returns the version of the last handover of any part of `range`, or else `min_version`.
   Version find_last_handover(TenantId tenant, KeyRangeView range, Version min_version) const;

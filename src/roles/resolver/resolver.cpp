@@ -50,7 +50,7 @@ class Resolver final : public Role {
   }
 
   Result<LastWrites> handle_find_last_writes(const FindLastWritesRequest& request) {
-    return batches_.find_last_writes(request.reads);
+    return batches_.find_last_writes(request);
   }
 
   void handle_await_retry(const AwaitRetryRequest& request,

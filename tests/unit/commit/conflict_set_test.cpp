@@ -115,6 +115,19 @@ TEST(LastWrite, IncludesARangeClearBeforeTheScanHorizon) {
   EXPECT_EQ(conflicts.find_last_write({1, {"key", get_key_after("key")}}), 10);
 }
 
+TEST(LastWrite, ScanHorizonFollowsTheCommitLag) {
+  ConflictSet conflicts(0, 5 * kVersionsPerSecond, {});
+  KeyRangeList writes;
+  writes.push_back({"x", "z"});
+  conflicts.begin_batch(kVersionsPerSecond, {{}, Bytes(kAbsoluteKeyEnd)});
+  conflicts.record_writes({.tenant = 1, .writes = {writes.get_encoded()}});
+  constexpr Version kCommitLag = kVersionsPerSecond / 5;
+  conflicts.begin_batch(kVersionsPerSecond + kCommitLag, {{}, Bytes(kAbsoluteKeyEnd)});
+  EXPECT_EQ(conflicts.find_last_write({1, {"a", "b"}}), kVersionsPerSecond);
+  EXPECT_EQ(conflicts.find_last_write({1, {"a", "b"}}, kCommitLag), 0);
+  EXPECT_EQ(conflicts.find_last_write({1, {"a", "y"}}, kCommitLag), kVersionsPerSecond);
+}
+
 TEST(LastWrite, ScansOfOneTenantExhaustOnlyItsOwnAllowance) {
   ConflictSet conflicts(0, 5 * kVersionsPerSecond, {});
   KeyRangeList writes;
