@@ -18,13 +18,18 @@ class DeferredReply : public testing::Test {
     world_.run_for(1s);
   }
 
-  // Ends the oldest pending request, and returns the number of replies that the client then has.
-  int send_reply(bool is_deferrable) {
+  Task<> end_oldest_request(bool is_deferrable) {
     Responder<Empty>& responder = server_.held_responders.front();
-    if (is_deferrable)
-      responder.allow_deferral(server_process_.get_runtime().get_time() + kTolerance);
+    const Instant now = server_process_.get_runtime().get_time();
+    if (is_deferrable) responder.allow_deferral(now + kTolerance);
     responder.reply({});
     server_.held_responders.erase(server_.held_responders.begin());
+    co_return;
+  }
+
+  // Returns the number of replies that the client has soon afterwards.
+  int send_reply(bool is_deferrable) {
+    world_.run(server_process_, end_oldest_request(is_deferrable));
     return count_replies_after(kTolerance / 5);
   }
 

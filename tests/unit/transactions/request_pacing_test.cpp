@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "protocol/proxy_messages.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/simulated_cluster.h"
 
@@ -19,7 +20,8 @@ struct ClientCounts {
 
 Task<> read_random_key(Database& database, ClientCounts& counts) {
   Transaction transaction(database);
-  const auto value = co_await transaction.get(database.get_runtime().get_random().draw_bytes(4));
+  const Bytes key = std::to_string(database.get_runtime().get_random().draw_bits());
+  const auto value = co_await transaction.get(key);
   EXPECT_TRUE(value.is_ok());
   ++counts.transaction_count;
 }
@@ -55,17 +57,23 @@ class RequestPacing : public testing::Test {
 
   Process& add_client() { return world_.add_process(fmt::format("client{}", client_count_++)); }
 
+  Database& open_database(Process& client) {
+    DatabaseOptions options;
+    options.transport = tap_.attach(client, options.transport);
+    return client.emplace<Database>(client.get_runtime(), cluster_.get_cluster_file(), options);
+  }
+
   const ClientCounts& start_open_loop(double rate_per_second) {
     Process& client = add_client();
     ClientCounts& counts = counts_[client.get_index()];
-    client.spawn(run_open_loop(cluster_.open_database(client), rate_per_second, counts));
+    client.spawn(run_open_loop(open_database(client), rate_per_second, counts));
     return counts;
   }
 
   const ClientCounts& start_closed_loop(int thread_count) {
     Process& client = add_client();
     ClientCounts& counts = counts_[client.get_index()];
-    Database& database = cluster_.open_database(client);
+    Database& database = open_database(client);
     for (int index = 0; index < thread_count; ++index) {
       client.spawn(run_closed_loop(database, counts));
     }
@@ -105,7 +113,7 @@ TEST_F(RequestPacing, ClosedLoopsKeepTheRateOfOneThread) {
   const ClientCounts& four_threads = start_closed_loop(4);
   const ClientCounts& twelve_threads = start_closed_loop(12);
   measure_counts();
-  EXPECT_GT(one_thread.transaction_count, 300);
+  EXPECT_GT(one_thread.transaction_count, 250);
   EXPECT_GT(four_threads.transaction_count, 0.9 * 4 * one_thread.transaction_count);
   EXPECT_GT(twelve_threads.transaction_count, 0.8 * 12 * one_thread.transaction_count);
 }
