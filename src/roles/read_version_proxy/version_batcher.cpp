@@ -90,7 +90,7 @@ Duration VersionBatcher::compute_batch_delay() const {
 
 Duration VersionBatcher::compute_request_interval(Duration batch_latency) const {
   return std::min(options_.request_interval_per_connection *
-                      static_cast<int64_t>(active_connections_.get_count()),
+                      static_cast<int64_t>(pacer_.get_connection_count()),
                   std::max(options_.max_request_interval, batch_latency));
 }
 
