@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "cli/heap_prefaulter.h"
+#include "cli/main_thread_cache.h"
 #include "runtime/ticks.h"
 
 // Null in a build without mimalloc, such as one with sanitizers.
@@ -32,6 +33,8 @@ constexpr double kMaxRetainingLoad = 0.25;
 
 // The heap counts as growing for this long after the resident size has risen.
 constexpr Duration kGrowthDuration = 1s;
+
+constexpr Duration kCacheReleaseInterval = 1s;
 
 // Releasing a part of a huge page splits it. Releasing small pages and faulting them in again stops
 // the event loop for milliseconds, which a node far below its limit can avoid.
@@ -74,7 +77,12 @@ Task<> HeapControl::follow_resident_size(Runtime& runtime) {
   HeapPrefaulter prefaulter;
   size_t previous_resident_bytes = 0;
   Instant growth_end;
+  Instant cache_release_time;
   for (bool was_releasing = false;;) {
+    if (runtime.get_time() >= cache_release_time) {
+      MainThreadCache::release_blocks();
+      cache_release_time = runtime.get_time() + kCacheReleaseInterval;
+    }
     const size_t resident_bytes = runtime.get_usage().resident_bytes;
     const double load = static_cast<double>(resident_bytes) / static_cast<double>(memory_bytes_);
     const bool is_releasing =

@@ -1,6 +1,5 @@
 #include <openssl/crypto.h>
 
-#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
@@ -9,6 +8,7 @@
 #include "base/software_version.h"
 #include "cli/command.h"
 #include "cli/literal_arguments.h"
+#include "cli/main_thread_cache.h"
 #include "cli/number_validation.h"
 #include "cli/standard_output.h"
 #include "cli/usage_errors.h"
@@ -39,20 +39,26 @@ void handle_output_exceptions() {
 
 }  // namespace
 
+using cirrus::cli::MainThreadCache;
+
 #if !__has_feature(address_sanitizer)
-// mimalloc links its free blocks through their first word, so an allocation waits for a load from
-// a block that has usually left the CPU cache. The new block still holds that link, which lets this
-// prefetch the next one. With another allocator the prefetch is useless, but harmless.
-// NOLINTNEXTLINE(misc-new-delete-overloads): the default operator delete calls free().
+// Every form of operator new whose blocks may reach the sized operator delete must be replaced.
 [[gnu::noinline]] void* operator new(size_t size) {
-  void* block = std::malloc(std::max(size, sizeof(void*)));
+  void* block = MainThreadCache::allocate_block(size);
   if (block == nullptr) std::abort();
-  __builtin_prefetch(*static_cast<void* const volatile*>(block));
   return block;
+}
+void* operator new(size_t size, const std::nothrow_t& /*tag*/) noexcept {
+  return MainThreadCache::allocate_block(size);
+}
+void operator delete(void* block) noexcept { std::free(block); }
+[[gnu::noinline]] void operator delete(void* block, size_t size) noexcept {
+  MainThreadCache::free_block(block, size);
 }
 #endif
 
 int main(int argument_count, char** arguments) {
+  MainThreadCache::enable_cache();
   cirrus::install_fatal_signal_handlers();
   // The threads of an object store may still use OpenSSL when the process exits.
   OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);

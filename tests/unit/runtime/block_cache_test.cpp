@@ -28,5 +28,43 @@ TEST(BlockCache, LiveBlocksOfAnySizeDoNotOverlap) {
   }
 }
 
+using SmallCache = BlockCache<4096, 8192>;
+
+TEST(BlockCache, ReusesTheLastBlockOfExactlyTheSameSizeClass) {
+  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the cache keeps no block";
+  SmallCache cache;
+  std::array<void*, 2> blocks{};
+  for (size_t size = 0; size <= 4096; ++size) {
+    const size_t class_size = SmallCache::round_up_size(size);
+    ASSERT_GE(class_size, std::max(size, sizeof(void*)));
+    ASSERT_LE(class_size, size + std::max<size_t>(16, size / 4));
+    for (void*& block : blocks) ASSERT_TRUE(cache.keep_block(static_cast<void*>(&block), size));
+    for (size_t other_size = 0; other_size <= 4097; ++other_size) {
+      if (SmallCache::round_up_size(other_size) == class_size) continue;
+      ASSERT_EQ(cache.take_block(other_size), nullptr) << size << " " << other_size;
+    }
+    ASSERT_EQ(cache.take_block(class_size), &blocks[1]);
+    ASSERT_EQ(cache.take_block(size), blocks.data());
+    ASSERT_EQ(cache.take_block(size), nullptr);
+  }
+}
+
+TEST(BlockCache, HoldsBoundedBytesAndReleasesThemAll) {
+  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "the cache keeps no block";
+  SmallCache cache;
+  static size_t released_count = 0;
+  std::array<void*, 9> blocks{};
+  EXPECT_FALSE(cache.keep_block(static_cast<void*>(blocks.data()), 4097));
+  for (int round = 0; round < 2; ++round) {
+    for (void*& block : blocks) {
+      EXPECT_EQ(cache.keep_block(static_cast<void*>(&block), 1000), &block != &blocks.back());
+    }
+    released_count = 0;
+    cache.release_blocks([](void* /*block*/) { ++released_count; });
+    EXPECT_EQ(released_count, 8);
+    EXPECT_EQ(cache.take_block(1000), nullptr);
+  }
+}
+
 }  // namespace
 }  // namespace cirrus

@@ -4,6 +4,7 @@
 
 #include <new>
 
+#include "base/allocator_prefetch.h"
 #include "base/assert.h"
 
 // Null in a build without mimalloc, such as one with sanitizers.
@@ -21,7 +22,7 @@ void* allocate_row_memory(size_t byte_count) {
     heap = mi_heap_new();
     CIRRUS_ASSERT(heap != nullptr, "mi_heap_new: out of memory");
   }
-  return mi_heap_alloc_new(heap, byte_count);
+  return prefetch_next_free_block(mi_heap_alloc_new(heap, byte_count));
 }
 
 void free_row_memory(void* address) {
