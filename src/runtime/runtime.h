@@ -92,11 +92,25 @@ class Runtime {
   bool is_polling_requested() const { return get_time() < polling_end_; }
 
   // A hint that a request could have waited for `delay` at no cost to its sender.
-  void tolerate_input_delay(Duration delay) { moderator_.record_request(delay, get_time()); }
+  void tolerate_input_delay(Duration delay) {
+    moderator_.record_request(delay, get_time());
+    tolerate_client_input_delay(delay);
+  }
+
+  // The same hint from a role whose messages from other nodes must not wait.
+  void tolerate_client_input_delay(Duration delay) {
+    client_moderator_.record_request(delay, get_time());
+  }
 
   // Before this time only a timer or a runnable coroutine needs to begin the next turn.
   Instant get_next_input_time() const {
     return is_polling_requested() ? get_time() : moderator_.get_next_input_time(get_time());
+  }
+
+  // Before this time the input of clients needs no turn of its own. Each turn still reads it, and
+  // does so before it runs its timers.
+  Instant get_next_client_input_time() const {
+    return is_polling_requested() ? get_time() : client_moderator_.get_next_input_time(get_time());
   }
 
   // Records an event. `event` is a constant snake_case name.
@@ -135,6 +149,7 @@ class Runtime {
   Random random_;
   Instant polling_end_;
   WakeModerator moderator_;
+  WakeModerator client_moderator_;
   Severity minimum_severity_ = Severity::info;
 };
 

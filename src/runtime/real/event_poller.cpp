@@ -20,6 +20,13 @@ void throw_unless(bool has_succeeded, const char* function_name) {
   if (!has_succeeded) throw std::system_error(errno, std::generic_category(), function_name);
 }
 
+bool add_to_epoll(const FileDescriptor& epoll, int descriptor, uint32_t events, void* data) {
+  epoll_event event{.events = events | EPOLLET, .data = {.ptr = data}};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+constexpr uint32_t kWatchedEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP;
+
 }  // namespace
 
 Mailbox::Mailbox() : event_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
@@ -57,28 +64,41 @@ void WakeTimer::expire_by(Instant deadline, Instant now) {
   timerfd_settime(descriptor_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
-EventPoller::EventPoller() : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
-  throw_unless(epoll_descriptor_.is_valid(), "epoll_create1");
+EventPoller::EventPoller()
+    : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
+      high_priority_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+  throw_unless(epoll_descriptor_.is_valid() && high_priority_descriptor_.is_valid(),
+               "epoll_create1");
   const bool is_added = add_descriptor(mailbox_->get_descriptor(), EPOLLIN, nullptr) &&
                         add_descriptor(timer_.get_descriptor(), EPOLLIN, nullptr);
   throw_unless(is_added, "epoll_ctl");
 }
 
 bool EventPoller::watch(int descriptor, Watcher& watcher) {
-  return add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP, &watcher);
+  return add_descriptor(descriptor, kWatchedEvents, &watcher);
 }
 
 void EventPoller::unwatch(int descriptor) {
   epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  epoll_ctl(high_priority_descriptor_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+// If the kernel refuses the second watch, the events wait until the low_priority_time of a poll.
+void EventPoller::raise_priority(int descriptor, Watcher& watcher) {
+  watcher.has_low_priority_ = false;
+  add_to_epoll(high_priority_descriptor_, descriptor, kWatchedEvents, nullptr);
 }
 
 bool EventPoller::add_descriptor(int descriptor, uint32_t events, Watcher* watcher) {
-  epoll_event event{.events = events | EPOLLET, .data = {.ptr = watcher}};
-  return epoll_ctl(epoll_descriptor_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+  const bool has_low_priority = watcher != nullptr && watcher->has_low_priority_;
+  return (has_low_priority ||
+          add_to_epoll(high_priority_descriptor_, descriptor, events, nullptr)) &&
+         add_to_epoll(epoll_descriptor_, descriptor, events, watcher);
 }
 
 // Yields while it spins, so that a core that has other work loses little.
-int EventPoller::wait_for_events(Instant deadline, Duration spin_duration) {
+int EventPoller::wait_for_events(Instant deadline, Duration spin_duration,
+                                 Instant low_priority_time) {
   const auto call_epoll = [this](int timeout_ms) {
     return epoll_wait(epoll_descriptor_.get(), events_->data(), kMaxEventCount, timeout_ms);
   };
@@ -89,6 +109,11 @@ int EventPoller::wait_for_events(Instant deadline, Duration spin_duration) {
     now = std::chrono::steady_clock::now();
   }
   if (deadline <= now) return call_epoll(0);
+  if (now < low_priority_time) {
+    timer_.expire_by(std::min(deadline, low_priority_time), now);
+    epoll_wait(high_priority_descriptor_.get(), events_->data(), kMaxEventCount, -1);
+    return call_epoll(0);
+  }
   timer_.expire_by(deadline, now);
   return call_epoll(-1);
 }
@@ -107,8 +132,9 @@ void EventPoller::deliver_backlog() {
   }
 }
 
-bool EventPoller::poll(Instant deadline, Duration spin_duration) {
-  const int count = wait_for_events(backlog_.empty() ? deadline : Instant(), spin_duration);
+bool EventPoller::poll(Instant deadline, Duration spin_duration, Instant low_priority_time) {
+  const int count =
+      wait_for_events(backlog_.empty() ? deadline : Instant(), spin_duration, low_priority_time);
   // SIGCONT interrupts the wait. Polling again lets input that arrived during the pause run
   // before the timers that expired during it.
   if (count < 0 && errno == EINTR) return poll(Instant());

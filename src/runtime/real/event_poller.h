@@ -79,9 +79,13 @@ class EventPoller {
   [[nodiscard]] bool watch(int descriptor, Watcher& watcher);
   void unwatch(int descriptor);
 
+  // Requires: `watcher` watches `descriptor` with low priority.
+  void raise_priority(int descriptor, Watcher& watcher);
+
   // Waits for events until `deadline` at most, and delivers them to their watchers. Returns
   // whether the mailbox may have functions. It does not sleep during the first `spin_duration`.
-  bool poll(Instant deadline, Duration spin_duration = {});
+  // Before `low_priority_time`, an event of low priority does not end the sleep.
+  bool poll(Instant deadline, Duration spin_duration = {}, Instant low_priority_time = {});
 
   bool has_backlog() const { return !backlog_.empty(); }
   const std::shared_ptr<Mailbox>& get_mailbox() const { return mailbox_; }
@@ -95,9 +99,11 @@ class EventPoller {
   void deliver_backlog();
 
   // Returns the result of epoll_wait.
-  int wait_for_events(Instant deadline, Duration spin_duration);
+  int wait_for_events(Instant deadline, Duration spin_duration, Instant low_priority_time);
 
   FileDescriptor epoll_descriptor_;
+  // Has the descriptors of high priority once more. It only ends sleeps, so its events are ignored.
+  FileDescriptor high_priority_descriptor_;
   // Uninitialized, so only the pages in use are resident.
   std::unique_ptr<EventArray> events_ = std::make_unique_for_overwrite<EventArray>();
   boost::intrusive::list<Watcher, boost::intrusive::constant_time_size<false>> backlog_;

@@ -133,8 +133,8 @@ void RealRuntime::run(Task<> task) {
     if (!poller_->has_backlog()) {
       std::this_thread::sleep_until(std::min(deadline, get_next_input_time()));
     }
-    const bool may_have_mail =
-        poller_->poll(deadline, is_polling_requested() ? kSpinDuration : 0us);
+    const bool may_have_mail = poller_->poll(deadline, is_polling_requested() ? kSpinDuration : 0us,
+                                             get_next_client_input_time());
     scheduler.begin_turn(std::chrono::steady_clock::now());
     if (may_have_mail) poller_->get_mailbox()->run_posted_functions();
     scheduler.run_turn(scheduler.get_time());

@@ -47,7 +47,8 @@ bool is_reserved_descriptor(const FileDescriptor& socket) {
 
 class TcpConnection final : public Connection, EventPoller::Watcher {
  public:
-  TcpConnection(EventPoller& poller, FileDescriptor socket, Address peer_address)
+  TcpConnection(EventPoller& poller, FileDescriptor socket, Address peer_address,
+                bool has_low_priority)
       : poller_(poller), socket_(std::move(socket)), peer_address_(std::move(peer_address)) {
     set_socket_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
     // Keepalive frees the state of a peer that vanished while its connection was idle.
@@ -55,6 +56,7 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
     set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_socket_option(socket_, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
     set_socket_option(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgmentTimeout / 1ms);
+    has_low_priority_ = has_low_priority;
     if (poller_.watch(socket_.get(), *this)) return;
     // No event will ever arrive, so the connection fails as if the peer had closed it.
     shutdown(socket_.get(), SHUT_RDWR);
@@ -97,8 +99,9 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
 
   Address get_peer_address() const override { return peer_address_; }
 
-  void lower_priority() { has_low_priority_ = true; }
-  void raise_priority() override { has_low_priority_ = false; }
+  void raise_priority() override {
+    if (has_low_priority_) poller_.raise_priority(socket_.get(), *this);
+  }
 
  private:
   // On a connection that only receives, Linux sends an ACK for each message, or for every second
@@ -144,10 +147,8 @@ class TcpListener final : public Listener, EventPoller::Watcher {
           accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_valid()) {
         if (is_reserved_descriptor(socket)) continue;
-        auto connection =
-            std::make_unique<TcpConnection>(poller_, std::move(socket), peer.to_address());
-        connection->lower_priority();
-        co_return std::move(connection);
+        co_return std::make_unique<TcpConnection>(poller_, std::move(socket), peer.to_address(),
+                                                  /*has_low_priority=*/true);
       }
       // Other errors, such as the descriptor limit, leave the backlog without a new edge.
       co_await has_backlog_.wait(errno == EAGAIN ? kNoTimeout : kAcceptRetryDelay);
@@ -185,7 +186,8 @@ Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address) {
       status = make_socket_error("connect to", address, errno);
       continue;
     }
-    auto connection = std::make_unique<TcpConnection>(poller_, std::move(socket), address);
+    auto connection = std::make_unique<TcpConnection>(poller_, std::move(socket), address,
+                                                      /*has_low_priority=*/false);
     status = co_await connection->wait_until_connected();
     if (!status.is_ok()) continue;
     attempt.record_success();

@@ -38,6 +38,38 @@ TEST(EventPoller, HighPriorityOvertakesABacklogThatLosesNoEvent) {
   EXPECT_EQ(std::ranges::count(clients, 1, &CountingWatcher::event_count), 2 * kBudget);
 }
 
+TEST(EventPoller, LowPriorityEventEndsTheSleepOnlyAtItsTime) {
+  EventPoller poller;
+  CountingWatcher client(poller, true);
+  const Instant low_priority_time = std::chrono::steady_clock::now() + 5ms;
+  poller.poll(Instant::max(), 0us, low_priority_time);
+  EXPECT_GE(std::chrono::steady_clock::now(), low_priority_time);
+  EXPECT_EQ(client.event_count, 1);
+}
+
+TEST(EventPoller, EveryOtherWakeUpDeliversTheWaitingLowPriorityEvents) {
+  EventPoller poller;
+  CountingWatcher client(poller, true);
+  poller.poll(std::chrono::steady_clock::now() + 1ms, 0us, Instant::max());
+  EXPECT_EQ(client.event_count, 1);
+
+  eventfd_write(client.descriptor.get(), 1);
+  poller.get_mailbox()->post([] {});
+  EXPECT_TRUE(poller.poll(Instant::max(), 0us, Instant::max()));
+  EXPECT_EQ(client.event_count, 2);
+
+  eventfd_write(client.descriptor.get(), 1);
+  const CountingWatcher node(poller, false);
+  poller.poll(Instant::max(), 0us, Instant::max());
+  EXPECT_EQ(client.event_count, 3);
+  EXPECT_EQ(node.event_count, 1);
+
+  poller.raise_priority(client.descriptor.get(), client);
+  eventfd_write(client.descriptor.get(), 1);
+  poller.poll(Instant::max(), 0us, Instant::max());
+  EXPECT_EQ(client.event_count, 4);
+}
+
 TEST(EventPoller, WakesAtADeadlineBeforeTheOneThatItsTimerHas) {
   EventPoller poller;
   poller.get_mailbox()->post([] {});
