@@ -4,7 +4,7 @@
 // page and the page table. Any change invalidates the map's own iterators and pointers.
 
 #include <algorithm>
-#include <array>
+#include <bit>
 #include <iterator>
 #include <vector>
 
@@ -128,11 +128,13 @@ class PagedMap {
   size_t size_ = 0;
 };
 
-// Unordered, with a fixed count of pages, so that growth also rehashes only one page at a time.
+// Unordered. It grows by linear hashing, so it rehashes only one page at a time. A small map has
+// few pages, whose headers stay in the CPU cache.
 template <typename Value>
 class PagedHashMap {
  public:
   const Value* find(uint64_t key) const {
+    if (pages_->empty()) return nullptr;
     const Page& page = *(*pages_)[get_page_index(key)];
     const auto position = page.find(key);
     return position == page.end() ? nullptr : &position->second;
@@ -140,26 +142,48 @@ class PagedHashMap {
 
   // Returns whether `key` was absent.
   bool insert_or_assign(uint64_t key, Value value) {
-    return get_mutable_page(key).insert_or_assign(key, std::move(value)).second;
+    if (pages_->empty()) add_page();
+    const bool is_absent = get_mutable_page(key).insert_or_assign(key, std::move(value)).second;
+    if (!is_absent) return false;
+    if (++size_ > kMeanPageSize * get_page_count() && get_page_count() < kMaxPageCount) add_page();
+    return true;
   }
 
-  void erase(uint64_t key) { get_mutable_page(key).erase(key); }
+  void erase(uint64_t key) {
+    if (!pages_->empty()) size_ -= get_mutable_page(key).erase(key);
+  }
+
+  size_t get_page_count() const { return pages_->size(); }
 
  private:
   using Page = HashMap<uint64_t, Value>;
 
+  static constexpr size_t kMeanPageSize = 64;  // Until there are kMaxPageCount pages.
   static constexpr int kPageIndexBits = 10;
+  static constexpr size_t kMaxPageCount = size_t{1} << kPageIndexBits;
 
-  // Fibonacci hashing.
-  static size_t get_page_index(uint64_t key) {
-    return key * 0x9e3779b97f4a7c15 >> (64 - kPageIndexBits);
+  size_t get_page_index(uint64_t key) const {
+    const size_t hash = key * 0x9e3779b97f4a7c15 >> (64 - kPageIndexBits);  // Fibonacci hashing.
+    const size_t mask = std::bit_ceil(get_page_count()) - 1;
+    return (hash & mask) < get_page_count() ? hash & mask : hash & (mask >> 1);
   }
 
   Page& get_mutable_page(uint64_t key) {
     return pages_.get_mutable()[get_page_index(key)].get_mutable();
   }
 
-  CopyOnWrite<std::array<CopyOnWrite<Page>, size_t{1} << kPageIndexBits>> pages_;
+  void add_page() {
+    std::vector<CopyOnWrite<Page>>& pages = pages_.get_mutable();
+    const size_t split_index = pages.size() - std::bit_floor(pages.size());
+    pages.emplace_back();
+    CopyOnWrite<Page> split_page = std::exchange(pages[split_index], {});
+    for (auto& [key, value] : split_page.get_mutable()) {
+      get_mutable_page(key).emplace(key, std::move(value));
+    }
+  }
+
+  CopyOnWrite<std::vector<CopyOnWrite<Page>>> pages_;
+  size_t size_ = 0;
 };
 
 }  // namespace cirrus

@@ -52,5 +52,24 @@ TEST(PagedMap, MatchesAModelAndIsolatesItsCopies) {
   }
 }
 
+TEST(PagedHashMap, PageCountFollowsTheSizeAndSplitsKeepEveryEntryOfEveryCopy) {
+  constexpr uint64_t kLargeKeyCount = 70'000;
+  PagedHashMap<Bytes> map;
+  map.erase(0);
+  std::map<uint64_t, PagedHashMap<Bytes>> copies_by_size;
+  for (uint64_t key = 0; key < kLargeKeyCount; ++key) {
+    if (key == 0 || key == 64 || key == 6400) copies_by_size[key] = map;
+    ASSERT_TRUE(map.insert_or_assign(key, std::to_string(key)));
+  }
+  copies_by_size[kLargeKeyCount] = map;
+  for (const auto& [size, copy] : copies_by_size) {
+    EXPECT_EQ(copy.get_page_count(), std::min<size_t>(size / 64, 1024));
+    for (uint64_t key = 0; key < kLargeKeyCount; ++key) {
+      const Bytes* value = copy.find(key);
+      ASSERT_EQ(value == nullptr ? "" : *value, key < size ? std::to_string(key) : "");
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cirrus
