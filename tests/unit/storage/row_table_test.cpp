@@ -415,6 +415,85 @@ TEST(RowTable, FullTableKeepsAnAdmittedRangeAfterOneHit) {
   EXPECT_TRUE(is_cached());
 }
 
+// A full table with the popular values of one tenant, which another tenant's pages then pass.
+class RowTableBesideScans : public testing::Test {
+ protected:
+  static constexpr int kValueCount = 2'000;
+  static constexpr int kPageRowCount = 40;
+
+  void SetUp() override {
+    for (int index = 0; index < kValueCount; ++index) {
+      table_.cache_value(fmt::format("a{:05}", index), value_, 1);
+    }
+    for (int count = 0; count < Row::kMaxUseCount; ++count) count_cached_values();
+    limit_bytes_ = 2 * table_.get_memory_bytes();
+    table_.cache_value("c", Bytes(table_.get_memory_bytes(), 'v'), 1);
+    table_.evict(limit_bytes_, SIZE_MAX);
+  }
+
+  int count_cached_values() {
+    int count = 0;
+    for (int index = 0; index < kValueCount; ++index) {
+      count += table_.find(fmt::format("a{:05}", index), 1).has_value() ? 1 : 0;
+    }
+    return count;
+  }
+
+  // Makes `page_count` scans of as many pages, and returns how many it has missed.
+  int scan_pages(int page_count, bool is_random = false) {
+    const auto make_key = [](int index) { return fmt::format("b{:07}", index); };
+    const auto visit = [](BytesView /*key*/, BytesView /*value*/) { return true; };
+    int miss_count = 0;
+    for (int page = 0; page < page_count; ++page) {
+      const int first =
+          kPageRowCount * (is_random ? static_cast<int>(random_.draw_below(page_count)) : page);
+      LoadedRows loaded{{make_key(first), make_key(first + kPageRowCount)}};
+      if (!table_.scan(loaded.range.begin, loaded.range.end, false, 1, kManySteps, visit)
+               .remaining_range.has_value()) {
+        continue;
+      }
+      ++miss_count;
+      for (int index = first; index < first + kPageRowCount; ++index) {
+        loaded.rows.push_back({make_key(index), value_});
+      }
+      if (table_.admit_range(loaded)) table_.cache_range(loaded);
+      table_.evict(limit_bytes_, SIZE_MAX);
+    }
+    return miss_count;
+  }
+
+  RowTable table_{1, kHashSeed};
+  Bytes value_ = Bytes(300, 'v');
+  size_t limit_bytes_ = 0;
+  Random random_{1};
+};
+
+TEST_F(RowTableBesideScans, RepeatedScansOfAnySizeKeepThePopularValues) {
+  for (const int page_count : {500, 200, 100, 75}) {
+    for (const bool is_random : {false, true}) {
+      for (int count = 0; count < 1000 / page_count; ++count) scan_pages(page_count, is_random);
+    }
+    EXPECT_EQ(count_cached_values(), kValueCount) << "page_count=" << page_count;
+    for (int count = 0; count < Row::kMaxUseCount; ++count) count_cached_values();
+  }
+}
+
+TEST_F(RowTableBesideScans, ScansThatExceedTheTableAreNotCached) {
+  const size_t row_count = table_.get_row_count();
+  for (int count = 0; count < 4; ++count) scan_pages(200);
+  EXPECT_EQ(table_.get_row_count(), row_count);
+}
+
+TEST_F(RowTableBesideScans, ScansThatFitAreCached) {
+  for (int count = 0; count < 3; ++count) scan_pages(20);
+  EXPECT_EQ(scan_pages(20), 0);
+}
+
+TEST_F(RowTableBesideScans, ValuesThatNobodyReadsYieldToScansInTheEnd) {
+  for (int count = 0; count < 200; ++count) scan_pages(100, /*is_random=*/true);
+  EXPECT_LT(count_cached_values(), kValueCount / 2);
+}
+
 TEST(RowTable, AppendsTakeMemoryInProportionToTheirOperands) {
   RowTable table(1, kHashSeed);
   table.write("key", "", 2);
@@ -530,6 +609,43 @@ TEST(RowTable, PopsAtEitherEndOfAQueuePassFewDeletedRows) {
     }
     EXPECT_LT(table.get_step_count(), 50 * kPopCount) << "is_reverse=" << is_reverse;
   }
+}
+
+// Returns the mean steps for each pop of a queue that gets every other pop of the table.
+uint64_t count_steps_of_busy_queue(int other_queue_count, size_t span_bytes) {
+  constexpr int kPopCount = 40'000;
+  constexpr int kOtherPopRowCount = 40;
+  const auto make_key = [](int queue, int item) { return fmt::format("{:05}/{:07}", queue, item); };
+  RowTable table(1, kHashSeed, 0, span_bytes);
+  table.cache_range({{"0", "9"}});
+  Version version = 2;
+  const auto read_head = [&](int queue) {
+    table.scan(make_key(queue, 0), make_key(queue + 1, 0), false, version, SIZE_MAX / 2,
+               [](BytesView /*key*/, BytesView /*value*/) { return false; });
+  };
+  for (int queue = 1; queue <= other_queue_count; ++queue) {
+    for (int item = 0; item < kOtherPopRowCount; ++item) {
+      table.write(make_key(queue, item), "item", version);
+      table.write(make_key(queue, item), std::nullopt, version);
+    }
+  }
+  uint64_t step_count = 0;
+  for (int index = 0; index < kPopCount; ++index) {
+    version += kVersionsPerSecond / 1000;
+    read_head(1 + index % other_queue_count);
+    table.write(make_key(0, index), "item", version);
+    const uint64_t first_step = table.get_step_count();
+    read_head(0);
+    step_count += table.get_step_count() - first_step;
+    table.write(make_key(0, index), std::nullopt, version + 1);
+  }
+  return step_count / kPopCount;
+}
+
+TEST(RowTable, PopsCostTheSameBesideMoreQueuesThanSpans) {
+  const uint64_t step_count = count_steps_of_busy_queue(1, 2 * kMebibyte);
+  EXPECT_LE(count_steps_of_busy_queue(2000, 2 * kMebibyte), step_count);
+  EXPECT_LE(count_steps_of_busy_queue(2000, 0), step_count);
 }
 
 TEST(EngineBatch, MergeInClearedRangeBecomesItsResult) {

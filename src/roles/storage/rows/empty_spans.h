@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "roles/storage/rows/span_map.h"
 
@@ -10,7 +11,7 @@ namespace cirrus::storage {
 // deleted rows, such as those before the head of a queue. Forgetting a span is always safe.
 class EmptySpans {
  public:
-  // It holds at least kMinSpanCount spans, whatever their size.
+  // It has room for at least kMinSpanCount spans, whatever their size.
   explicit EmptySpans(size_t max_bytes) : max_bytes_(max_bytes) {}
 
   // Returns the span that contains `key` and is empty at `version`, or null.
@@ -69,12 +70,27 @@ class EmptySpans {
   void limit_size(const KeyRange& new_bounds) {
     const size_t key_bytes = std::max(new_bounds.begin.size(), new_bounds.end.size());
     const size_t span_bytes = kSpanOverheadBytes + 3 * std::max(max_key_bytes_, key_bytes);
-    if (spans_.size() >= std::max(kMinSpanCount, max_bytes_ / span_bytes)) clear();
+    const size_t max_count = std::max(kMinSpanCount, max_bytes_ / span_bytes);
+    if (spans_.size() >= max_count) keep_newest_spans(max_count / 2);
     max_key_bytes_ = std::max(max_key_bytes_, key_bytes);
   }
 
+  // Scans renew the span of a busy queue, whose deleted rows cost the most to cross again.
+  void keep_newest_spans(size_t max_count) {
+    std::vector<Version> versions;
+    versions.reserve(spans_.size());
+    spans_.visit_spans([&](const Span& span) { versions.push_back(span.version); });
+    const auto first_dropped = versions.begin() + static_cast<ptrdiff_t>(max_count);
+    std::ranges::nth_element(versions, first_dropped, std::greater());
+    spans_.erase_through(*first_dropped);
+    max_key_bytes_ = 0;
+    spans_.visit_spans([&](const Span& span) {
+      max_key_bytes_ = std::max({max_key_bytes_, span.range.begin.size(), span.range.end.size()});
+    });
+  }
+
   size_t max_bytes_;
-  size_t max_key_bytes_ = 0;  // Of any bound since clear().
+  size_t max_key_bytes_ = 0;  // At least the size of any bound.
   SpanMap spans_;
 };
 

@@ -5,9 +5,6 @@
 namespace cirrus::storage {
 namespace {
 
-// These sweeps age every row that is not read meanwhile. Only persistence can free the remainder.
-constexpr uint64_t kMaxSweepCount = Row::kMaxUseCount + 2;
-
 // A few thousand popular rows keep most pages of the row heap resident. So if minimal limits leave
 // the process at its ceiling for this many adaptations (5 s), those rows are evicted too.
 constexpr size_t kMaxMinimalSampleCount = 250;
@@ -62,7 +59,8 @@ Task<> MemoryManager::evict_rows() {
     const Version version = rows_.get_evictable_version();
     const bool was_urgent = is_eviction_urgent();
     const uint64_t last_sweep =
-        rows_.get_sweep_count() + (is_emptying || is_eviction_behind() ? kMaxSweepCount : 1);
+        rows_.get_sweep_count() +
+        (is_emptying || is_eviction_behind() ? RowTable::kMaxSweepCount : 1);
     while (get_table_bytes() > target_bytes && rows_.get_sweep_count() <= last_sweep) {
       rows_.evict(target_bytes - std::min(target_bytes, deadlines_.get_memory_bytes()),
                   slice_row_count_);

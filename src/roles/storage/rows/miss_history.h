@@ -9,31 +9,60 @@
 
 namespace cirrus::storage {
 
-// Fingerprints of the keys that a full cache has missed. They reach back several times as far as
-// the cache, so they tell a popular key from one that is read only once.
+// Estimates the reuse distance of the reads that a full cache misses: the bytes of all misses since
+// the last one of the same key. A large scan with a greater distance than the cache's size would
+// displace other rows and be evicted before its next use, however often it is repeated.
 class MissHistory {
  public:
   // It records nothing until the first call, and forgets everything when it grows.
   void adapt_to_cache(size_t cache_bytes) {
-    const size_t count = std::min(cache_bytes / kCacheBytesPerFingerprint, kMaxFingerprintCount);
-    if (count > 2 * fingerprints_.size()) fingerprints_.assign(count, 0);
+    const size_t count = std::min(cache_bytes / kCacheBytesPerEntry, kMaxEntryCount);
+    if (count > 2 * entries_.size()) entries_.assign(count, {});
+    tick_bytes_ = std::max(tick_bytes_, cache_bytes / kTicksPerCache);
   }
 
-  bool is_recording() const { return !fingerprints_.empty(); }
+  bool is_recording() const { return !entries_.empty(); }
+  uint64_t get_miss_count() const { return miss_count_; }
 
-  // Returns whether `key` was probably missed before.
-  bool record_miss(BytesView key) {
+  // `byte_count` is the memory that the result would take. Returns whether it is probably worth
+  // keeping. A small result saves more engine reads for each byte, so it may have a greater
+  // distance.
+  bool record_miss(BytesView key, size_t byte_count) {
     if (!is_recording()) return false;
+    ++miss_count_;
     const uint64_t hash = compute_checksum(key);
-    const auto fingerprint = static_cast<uint16_t>(hash >> 48);
-    return std::exchange(fingerprints_[hash % fingerprints_.size()], fingerprint) == fingerprint;
+    const Entry entry{static_cast<uint32_t>(hash >> (64 - kFingerprintBits)), tick_};
+    const Entry previous = std::exchange(entries_[hash % entries_.size()], entry);
+    partial_tick_bytes_ += byte_count;
+    tick_ = (tick_ + partial_tick_bytes_ / tick_bytes_) & kTickMask;
+    partial_tick_bytes_ %= tick_bytes_;
+    const size_t max_tick_count = std::clamp<size_t>(
+        kTicksPerCache * kLargeResultBytes / byte_count, kTicksPerCache, kMaxTickCount);
+    return previous.fingerprint == entry.fingerprint &&
+           ((entry.tick - previous.tick) & kTickMask) <= max_tick_count;
   }
 
  private:
-  static constexpr size_t kCacheBytesPerFingerprint = 128;
-  static constexpr size_t kMaxFingerprintCount = 16'000'000;
+  static constexpr size_t kCacheBytesPerEntry = 256;
+  static constexpr size_t kMaxEntryCount = 8'000'000;
+  static constexpr uint32_t kTicksPerCache = 32;
+  static constexpr uint32_t kMaxTickCount = 4 * kTicksPerCache;
+  static constexpr size_t kLargeResultBytes = 16 * kKibibyte;
+  static constexpr int kFingerprintBits = 14;
+  static constexpr int kTickBits = 18;
+  static constexpr uint32_t kTickMask = (1U << kTickBits) - 1;
 
-  std::vector<uint16_t> fingerprints_;
+  struct Entry {
+    uint32_t fingerprint : kFingerprintBits = 0;
+    uint32_t tick : kTickBits = 0;
+  };
+
+  std::vector<Entry> entries_;
+  uint64_t miss_count_ = 0;
+  // A clock that advances with the missed bytes. Its unit follows the largest size of the cache.
+  uint32_t tick_ = 0;
+  size_t tick_bytes_ = 1;
+  size_t partial_tick_bytes_ = 0;
 };
 
 }  // namespace cirrus::storage

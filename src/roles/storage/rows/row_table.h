@@ -51,6 +51,11 @@ struct ScanResult {
 // The amortized time and memory of a write are proportional to the size of its mutation.
 class RowTable {
  public:
+  // See begin_sweep().
+  static constexpr size_t kPartialAgingSweepCount = 2;
+  // This many sweeps evict every evictable row that is not read meanwhile.
+  static constexpr size_t kMaxSweepCount = kPartialAgingSweepCount + Row::kMaxUseCount + 2;
+
   // Keeps in memory all that changes after the engine's current state, so that the result of an
   // engine read that starts now stays usable however late it arrives.
   class Pin {
@@ -126,7 +131,7 @@ class RowTable {
   void cache_range(const LoadedRows& loaded, size_t max_row_count = SIZE_MAX);
 
   // Records the miss, and returns whether the rows are worth caching. Once the table has been full,
-  // that takes a second scan from the same key.
+  // that takes a second scan from the same key, before the table's size in other misses.
   bool admit_range(const LoadedRows& loaded);
 
   // Lets scans cross `span` in one step. Unlike cache_range(), it visits none of its deleted rows.
@@ -211,7 +216,9 @@ class RowTable {
 
   // One pass of eviction over all rows.
   struct Sweep {
-    bool is_aging = false;
+    // The consecutive sweeps before this one that have removed few rows.
+    size_t unproductive_count = 0;
+    uint8_t max_aged_use_count = 0;
     Bytes next_key;
     size_t removed_row_count = 0;
   };
@@ -292,6 +299,7 @@ class RowTable {
   bool is_implied_by_gaps(Iterator position) const;
   Iterator remove_row(Iterator position);
   bool evict_persisted_revisions(Row& row, size_t& revision_count);
+  void begin_sweep();
 
   // Shared with the batch in flight, which a disk job may read after the table is destroyed.
   std::shared_ptr<RowIndex> shared_index_;
@@ -341,6 +349,7 @@ class RowTable {
   Sweep sweep_;
   uint64_t sweep_count_ = 0;
   MissHistory misses_;
+  uint64_t aged_miss_count_ = 0;  // The miss count at the last sweep that aged all rows.
 
   uint64_t step_count_ = 0;
   // The last value that a read has computed from operands.

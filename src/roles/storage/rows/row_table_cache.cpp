@@ -5,6 +5,14 @@
 #include "roles/storage/rows/row_table.h"
 
 namespace cirrus::storage {
+namespace {
+
+size_t measure_cached_row(BytesView key, BytesView value) {
+  return RowIndex::get_row_memory_bytes(key.size()) +
+         RowIndex::get_revision_memory_bytes(value.size());
+}
+
+}  // namespace
 
 // If so, the key has not changed since any pinned state of the engine.
 bool RowTable::has_no_state(BytesView key) {
@@ -14,18 +22,24 @@ bool RowTable::has_no_state(BytesView key) {
 }
 
 void RowTable::cache_value(BytesView key, OptionalValue value, Version engine_version) {
+  const auto record_miss = [&] {
+    return misses_.record_miss(key, measure_cached_row(key, value.value_or(BytesView())));
+  };
   if (values_.accepts_value(key, value) && has_no_state(key)) {
     if (values_.is_full()) misses_.adapt_to_cache(get_memory_bytes() + values_.get_memory_bytes());
-    return values_.insert_value(key, value, misses_.record_miss(key));
+    return values_.insert_value(key, value, record_miss());
   }
   Row& row = find_or_insert(key);
   set_base_value(row, value, engine_version);
-  if (misses_.record_miss(key)) row.use_count = std::max(row.use_count, Row::kReusedCount);
+  if (record_miss()) row.use_count = std::max(row.use_count, Row::kReusedCount);
 }
 
 bool RowTable::admit_range(const LoadedRows& loaded) {
-  return !misses_.is_recording() ||
-         misses_.record_miss(loaded.is_reverse ? loaded.range.end : loaded.range.begin);
+  if (!misses_.is_recording()) return true;
+  const BytesView first_key = loaded.is_reverse ? loaded.range.end : loaded.range.begin;
+  size_t byte_count = measure_cached_row(first_key, {});
+  for (const KeyValueView& row : loaded.rows) byte_count += measure_cached_row(row.key, row.value);
+  return misses_.record_miss(first_key, byte_count);
 }
 
 void RowTable::cache_range(const LoadedRows& loaded, size_t max_row_count) {
@@ -147,10 +161,27 @@ bool RowTable::evict_persisted_revisions(Row& row, size_t& revision_count) {
   return true;
 }
 
-// Sweeps run in key order, which evicts adjacent rows together and needs no list. They remove the
-// rows that are not reused, and age the others only after a sweep that has removed few.
-size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
+// Rows age only after a sweep that has removed few. A missed range can displace hundreds of rows,
+// so those with more uses than scans can give age with the number of misses, not with their bytes,
+// unless the aging of the others has freed too little.
+void RowTable::begin_sweep() {
   constexpr size_t kMaxRowsPerRemoval = 5;
+  constexpr size_t kRowsPerAgingMiss = 8;
+  ++sweep_count_;
+  const bool was_productive = kMaxRowsPerRemoval * sweep_.removed_row_count >= get_row_count();
+  sweep_ = {.unproductive_count = was_productive ? 0 : sweep_.unproductive_count + 1};
+  if (was_productive) return;
+  sweep_.max_aged_use_count = Row::kReusedCount;
+  if (sweep_.unproductive_count > kPartialAgingSweepCount ||
+      kRowsPerAgingMiss * (misses_.get_miss_count() - aged_miss_count_) >= get_row_count()) {
+    sweep_.max_aged_use_count = Row::kMaxUseCount;
+    aged_miss_count_ = misses_.get_miss_count();
+  }
+}
+
+// Sweeps run in key order, which evicts adjacent rows together and needs no list. They remove the
+// rows that are not reused.
+size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
   constexpr size_t kRevisionsPerRow = 4;
   misses_.adapt_to_cache(get_memory_bytes());
   size_t removed_count = 0;
@@ -158,8 +189,7 @@ size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
   const auto restart_sweep_at_end = [&] {
     if (position != index_.end()) return;
     position = index_.begin();
-    ++sweep_count_;
-    sweep_ = {.is_aging = kMaxRowsPerRemoval * sweep_.removed_row_count < get_row_count()};
+    begin_sweep();
   };
   size_t revision_count = 0;
   for (size_t count = 0; count < max_row_count && get_memory_bytes() > target_memory_bytes;
@@ -169,7 +199,7 @@ size_t RowTable::evict(size_t target_memory_bytes, size_t max_row_count) {
     if (count % RowPrefetcher::kCapacity == 0) gather_rows(position).prefetch_revisions();
     Row& row = *position;
     if (row.is_reused()) {
-      if (sweep_.is_aging) --row.use_count;
+      if (row.use_count <= sweep_.max_aged_use_count) --row.use_count;
     } else if (is_evictable(position) || is_implied_by_gaps(position)) {
       position = remove_row(position);
       ++removed_count;

@@ -59,6 +59,10 @@ class SpanMap {
     }
   }
 
+  void visit_spans(auto visit) const {
+    for (const auto& [end, span] : spans_by_end_) visit(span);
+  }
+
   void assign_all(const SpanMap& other) {
     for (const auto& [end, span] : other.spans_by_end_) assign(span);
   }
