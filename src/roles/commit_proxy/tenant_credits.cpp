@@ -26,7 +26,8 @@ constexpr int kCycleLatencyCount = 2 * (1 + kPauseFactor);
 // The base credit grows by `base_credit_bytes` for this much commit latency, so that distant logs
 // do not lower a tenant's rate.
 constexpr Duration kBaseCreditLatency = 15ms;
-// Beside light neighbors, a tenant may have as much work in flight as storage applies in this time.
+// Beside light neighbors, a tenant may have as much work in flight as storage applies during a
+// commit, its application, and this time.
 constexpr Duration kMaxSharedDrainTime = 10ms;
 
 size_t scale_bytes(size_t byte_count, Duration numerator, Duration denominator) {
@@ -47,8 +48,10 @@ size_t TenantCredits::compute_credit(TenantId tenant, const Account& account, In
                                         kBaseCreditLatency + commit_latency_, kBaseCreditLatency);
   // At a constant rate, a recent sum equals the work of this duration.
   const Duration recent_duration = kDecayPeriod + (now - period_start_);
+  const Duration max_drain_time =
+      std::min(2 * commit_latency_ + kMaxSharedDrainTime, options_.max_storage_lag / 4);
   const auto drain_time =
-      std::chrono::duration_cast<Duration>(kMaxSharedDrainTime * (1 - compute_restraint(account)));
+      std::chrono::duration_cast<Duration>(max_drain_time * (1 - compute_restraint(account)));
   const size_t rate_bytes =
       now < get_sharing_end(tenant)
           ? std::max(scale_bytes(get_other_small_bytes(account),

@@ -23,7 +23,7 @@ struct Charge {
 //   | Situation                     | Rate                          | Horizon                    |
 //   |-------------------------------|-------------------------------|----------------------------|
 //   | Beside others' small commits  | The work of those commits     | One cycle of a charge      |
-//   | Beside only a few of them     | The tenant's own applied work | Up to 10 ms                |
+//   | Beside only a few of them     | The tenant's own applied work | Up to two commits + 10 ms  |
 //   | Alone                         | The tenant's own applied work | A commit, half the max lag |
 //
 // Beyond `max_storage_lag` only the base remains, and it shrinks as the lag grows. The credit
