@@ -1,3 +1,4 @@
+#include "protocol/feed_rows.h"
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/rows/row_table.h"
 #include "unit/storage/storage_fixture.h"
@@ -330,6 +331,26 @@ TEST_F(BlockedBatchMemory, NodeWithFullMemoryAndFullDiskReceivesAClear) {
   world_.run_for(4 * kPersistenceDelay);
   EXPECT_GE(nodes_[0].role->get_progress().durable_version, clear_version);
   EXPECT_EQ(scan(0), "");
+}
+
+// The rows of a feed take eight times the space that the blocked batch needs.
+TEST_F(StorageMemory, ClearOfAFeedEndsTheWaitOfABatchForSpace) {
+  start_cluster();
+  const Bytes value = Random(1).draw_bytes(20'000);
+  const KeyRange range = FeedKeys("feed").get_range();
+  for (size_t index = 0; index < 100; ++index) set(range.begin + make_key(index), value);
+  world_.run_for(kPersistenceDelay);
+  simulator::DiskDevice& device = nodes_[0].process->get_device();
+  device.capacity_bytes = device.image.get_used_bytes() + 100 * kKibibyte;
+  const Version blocked_version = mutate_keys(MutationType::set, 0, 12, value);
+  world_.run_for(kPersistenceDelay);
+  ASSERT_LT(nodes_[0].role->get_progress().durable_version, blocked_version);
+
+  const Version clear_version = write(MutationType::clear_range, range.begin, range.end);
+  world_.run_for(4 * kPersistenceDelay);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, clear_version);
+  EXPECT_EQ(get(0, range.begin + make_key(0)), "absent");
+  EXPECT_EQ(get(0, make_key(0)), value);
 }
 
 // The parameter is the time from the reopening to a power loss, in units of 200 microseconds.

@@ -23,7 +23,7 @@ constexpr size_t kMaxSampleCount = 1024;
 constexpr Duration kMaxDeliveryAge = 2s;
 
 // Returns a part of the cleared range whose bounds a recovery plan can use as shard boundaries, or
-// nothing for a clear of outcomes or feeds.
+// nothing for a clear of outcomes.
 std::optional<KeyRange> find_clearable_range(const MutationView& clear) {
   if (clear.key.size() < kTenantPrefixBytes ||
       std::max(clear.key.size(), clear.value.size()) > kTenantPrefixBytes + kMaxKeyBytes) {
@@ -33,7 +33,7 @@ std::optional<KeyRange> find_clearable_range(const MutationView& clear) {
   if (is_outcome_bucket(tenant) || KeyRangeView{clear.key, clear.value}.is_single_key())
     return std::nullopt;
   KeyRange range{Bytes(clear.key),
-                 std::min(Bytes(clear.value), make_absolute_key(tenant, kServerKeyBegin))};
+                 std::min(Bytes(clear.value), make_absolute_key(tenant, kRelativeKeyEnd))};
   return range.is_empty() ? std::nullopt : std::optional(std::move(range));
 }
 
