@@ -21,12 +21,13 @@ CommitQueue::CommitQueue(RoleContext context, const CommitProxyOptions& options,
 
 Status CommitQueue::charge_quotas(Transaction& transaction) {
   if (close_error_.has_value()) return *close_error_;
-  const CommitRequest& request = transaction.request;
+  CommitRequest& request = transaction.request;
   transaction.feed_growth = measure_feed_growth(
       find_feeds(context_.metadata.get_metadata(), request.tenant), request.mutations);
-  const bool is_exempt =
-      request.is_internal && transaction.responder.get_principal().access == rpc::Access::node;
-  if (!is_exempt) {
+  if (transaction.responder.get_principal().access != rpc::Access::node) {
+    request.is_internal = false;
+  }
+  if (!request.is_internal) {
     CIRRUS_RETURN_IF_ERROR(meter_.admit_operation(
         request.tenant, request.mutations.get_byte_size() + transaction.feed_growth.byte_count));
   }
@@ -45,7 +46,7 @@ void CommitQueue::add_transaction(TransactionPointer transaction) {
   transaction->has_lagging_team = is_lagging;
   Policy& policy = is_lagging ? lagging_policy_ : policy_;
   Policy& other_policy = is_lagging ? policy_ : lagging_policy_;
-  if (policy.has_capacity(request.tenant, other_policy.get_queued_bytes())) {
+  if (policy.has_capacity({request.tenant, request.is_internal}, other_policy.get_queued_bytes())) {
     // The tenants of both policies share the proxy and the logs.
     if (has_lagging_teams) {
       other_policy.get_credits().record_arrival(request.tenant, transaction->work_bytes,

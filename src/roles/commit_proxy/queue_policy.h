@@ -14,6 +14,8 @@ namespace cirrus::commit_proxy {
 //
 // - Order: the tenants that have credit take fair turns. A tenant's commits with reads and its
 //   blind writes share those turns, so neither waits behind a backlog of the other.
+// - A tenant's sweeps of expired keys have a flow of their own in the fair queue. They use its
+//   credit, but do not wait for that while its clients' commits do, so a bulk load yields to them.
 // - One commit of a batch may have `is_first_in_batch`. A further one delays only its own tenant.
 // - Shedding: a commit is shed only for the backlog of its own tenant, when that is too large or
 //   too old. The first commit of each kind is never shed, because its retry would wait as long.
@@ -37,23 +39,24 @@ class QueuePolicy {
         queue_(
             {options.max_batch_bytes / options.max_batch_transactions, options.max_batch_bytes}) {}
 
-  // A tenant may queue as much as remains free, and `min_bulk_bytes` however full the queue is.
+  // A flow may queue as much as remains free, and `min_bulk_bytes` however full the queue is.
   // Another queue takes `other_queued_bytes` of the same capacity.
-  bool has_capacity(TenantId tenant, size_t other_queued_bytes = 0) const {
-    const size_t backlog_bytes = queue_.get_queued_bytes(tenant);
+  bool has_capacity(FlowId flow, size_t other_queued_bytes = 0) const {
+    const size_t backlog_bytes = queue_.get_queued_bytes(flow);
     return backlog_bytes < options_.min_bulk_bytes ||
            backlog_bytes + queue_.get_queued_bytes() + other_queued_bytes <
                options_.max_queued_bytes;
   }
 
-  // Requires: has_capacity().
+  // Requires: has_capacity(), and only a sweep has `is_internal`.
   void add_commit(Commit commit) {
     const TenantId tenant = commit->request.tenant;
     const size_t work_bytes = commit->work_bytes;
     const Instant now = commit->queue_time;
     credits_.record_arrival(tenant, work_bytes, now);
     const size_t subqueue_index = get_subqueue_index(commit);
-    queue_.push(tenant, subqueue_index, work_bytes, std::move(commit));
+    const FlowId flow{tenant, commit->request.is_internal};
+    queue_.push(flow, subqueue_index, work_bytes, std::move(commit));
     schedule_tenant(tenant, now);
   }
 
@@ -61,11 +64,12 @@ class QueuePolicy {
   // transfers the data again, so it should not come earlier. Requires: !has_capacity().
   void shed_after_backlog(Commit commit) {
     const TenantId tenant = commit->request.tenant;
+    const FlowId flow{tenant, commit->request.is_internal};
     size_t subqueue_index = get_subqueue_index(commit);
-    if (queue_.find_first(tenant, subqueue_index) == nullptr) subqueue_index = 1 - subqueue_index;
+    if (queue_.find_first(flow, subqueue_index) == nullptr) subqueue_index = 1 - subqueue_index;
     std::ignore = std::exchange(commit->request, {tenant});
     commit->work_bytes = kFreedCommitWork;
-    queue_.push(tenant, subqueue_index, kFreedCommitWork, std::move(commit));
+    queue_.push(flow, subqueue_index, kFreedCommitWork, std::move(commit));
   }
 
   bool has_ready_commits() const { return queue_.has_turns(); }
@@ -78,19 +82,19 @@ class QueuePolicy {
         queue_.skip_turn();
         continue;
       }
-      const auto [tenant, subqueue_index] = queue_.take_turn();
-      Commit commit = queue_.pop(tenant, subqueue_index);
+      const auto [flow, subqueue_index] = queue_.take_turn();
+      Commit commit = queue_.pop(flow, subqueue_index);
       CIRRUS_ASSERT(commit->work_bytes != kFreedCommitWork);
       if (commit->request.expiry_version < min_version) {
         selection.expired.push_back(std::move(commit));
       } else {
         admit_commit(std::move(commit), now, selection);
       }
-      while (const Commit* next = queue_.find_first(tenant, subqueue_index)) {
+      while (const Commit* next = queue_.find_first(flow, subqueue_index)) {
         if (!should_shed(*next, now)) break;
-        selection.shed.push_back(queue_.pop(tenant, subqueue_index));
+        selection.shed.push_back(queue_.pop(flow, subqueue_index));
       }
-      if (queue_.get_queued_bytes(tenant) > 0) schedule_tenant(tenant, now);
+      if (queue_.get_queued_bytes(flow) > 0) schedule_tenant(flow.tenant, now);
     }
     queue_.restore_turns();
     return selection;
@@ -115,7 +119,11 @@ class QueuePolicy {
   }
 
   void schedule_tenant(TenantId tenant, Instant now) {
-    if (credits_.has_credit(tenant, now)) queue_.schedule_turn(tenant);
+    const bool has_credit = credits_.has_credit(tenant, now);
+    if (has_credit) queue_.schedule_turn({tenant});
+    if (has_credit || queue_.get_queued_bytes({tenant}) > 0) {
+      queue_.schedule_turn({tenant, /*is_sweep=*/true});
+    }
   }
 
   void admit_commit(Commit commit, Instant now, Selection& selection) {

@@ -97,7 +97,7 @@ TEST_F(QueuePolicyTest, FullQueueRefusesOnlyTenantsAboveTheirShare) {
   constexpr size_t kLimitBytes = CommitProxyOptions().max_queued_bytes;
   for (TenantId tenant = 1; tenant <= 20; ++tenant) {
     const size_t other_bytes = policy_.get_queued_bytes();
-    while (policy_.has_capacity(tenant)) add_commit(tenant, kBulkBytes);
+    while (policy_.has_capacity({tenant})) add_commit(tenant, kBulkBytes);
     // The share is half of the free bytes, but at least one commit.
     const size_t free_bytes = kLimitBytes - std::min(other_bytes, kLimitBytes);
     EXPECT_EQ(policy_.get_queued_bytes() - other_bytes, std::max(free_bytes / 2, kBulkBytes))
@@ -115,6 +115,25 @@ TEST_F(QueuePolicyTest, ExhaustedCreditStopsOnlyItsTenant) {
   EXPECT_EQ(policy_.select_batch(0, now_).admitted.at(0)->request.tenant, kLightTenant);
   policy_.refund_charge(charges.front(), now_);
   EXPECT_EQ(policy_.select_batch(0, now_).admitted.at(0)->request.tenant, kHeavyTenant);
+}
+
+TEST_F(QueuePolicyTest, SweepsPassOnlyTheWaitingCommitsOfTheirTenantWithoutCredit) {
+  const std::vector<Charge> charges = exhaust_credit(kHeavyTenant);
+  for (int count = 0; count < 10; ++count) {
+    const CommitRequest sweep{.tenant = kHeavyTenant, .is_internal = true};
+    policy_.add_commit(std::make_unique<QueuedCommit>(sweep, kBulkBytes, now_));
+  }
+  EXPECT_FALSE(policy_.has_ready_commits());
+
+  add_commit(kHeavyTenant, kBulkBytes);
+  const auto selection = policy_.select_batch(0, now_);
+  EXPECT_EQ(selection.admitted.size(), 10);
+  for (const auto& commit : selection.admitted) EXPECT_TRUE(commit->request.is_internal);
+
+  for (const Charge& charge : charges) policy_.refund_charge(charge, now_);
+  EXPECT_FALSE(policy_.has_ready_commits());
+  for (const auto& [index, charge] : selection.charges) policy_.refund_charge(charge, now_);
+  EXPECT_EQ(policy_.select_batch(0, now_).admitted.size(), 1);
 }
 
 TEST_F(QueuePolicyTest, ShedsOnlyTheOldCommitsBehindATenantsFirst) {
@@ -187,6 +206,10 @@ TEST_F(QueuePolicyTest, WriterOfSmallCommitsYieldsInProportionToItsNeighbors) {
   EXPECT_EQ(last_pause_, 15ms);
   // Slow storage gets no more than the base.
   EXPECT_LE(run_shared_cycles(1, 30ms), kBaseBytes + kBaseBytes / 4);
+  // The same cycle is no sign of a backlog if the logs take half of it.
+  policy_.get_credits().record_commit_latency(15ms);
+  EXPECT_GT(run_shared_cycles(1, 30ms), 8 * kBaseBytes);
+  EXPECT_LE(run_shared_cycles(1, 70ms), 2 * kBaseBytes + kBaseBytes / 2);
 }
 
 TEST_F(QueuePolicyTest, BulkWritersDoNotRaiseEachOthersCredit) {

@@ -176,6 +176,19 @@ class StoredDeadlineIndex : public DeadlineIndexModel {
   }
 };
 
+TEST(DeadlineIndex, OnlyEntriesThatOutgrowTheirRowsCauseARebuild) {
+  DeadlineIndex index;
+  index.track_tenant(kTenant);
+  index.begin_scan_step(kTenant);
+  index.end_scan_step(kTenant, std::nullopt);
+  index.begin_batch(1);
+  index.finish_batch();
+  for (uint64_t byte_count = 1000; byte_count <= 64'000; byte_count *= 4) {
+    EXPECT_FALSE(index.record_sizes(kTenant, byte_count, 2 * byte_count));
+  }
+  EXPECT_TRUE(index.record_sizes(kTenant, 150'000, 140'000));
+}
+
 TEST_P(StoredDeadlineIndex, AfterARestartASweepReadsOnlyTheDueRows) {
   EXPECT_EQ(index.get_memory_bytes(), 0);
   restart_node();

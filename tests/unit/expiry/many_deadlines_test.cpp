@@ -1,5 +1,6 @@
 // Expiry with far more deadlines than the memory of a node holds.
 
+#include "protocol/proxy_messages.h"
 #include "simulator/checks/durable_copies.h"
 #include "unit/distributor/cluster_fixture.h"
 #include "unit/expiry/expiry_fixture.h"
@@ -7,9 +8,10 @@
 namespace cirrus::simulator {
 namespace {
 
-ClusterOptions make_options(EngineKind engine) {
+ClusterOptions make_options(EngineKind engine, MessageTap* tap = nullptr) {
   ClusterOptions options = make_cluster_options(3);
   options.engine = engine;
+  options.tap = tap;
   options.roles.storage->memory_bytes = 8 * kMebibyte;
   options.roles.storage->persist_interval = 2s;
   options.roles.distributor->min_split_bytes = 200 * kKibibyte;
@@ -108,6 +110,70 @@ INSTANTIATE_TEST_SUITE_P(Engines, ManyDeadlines,
                          [](const auto& test) {
                            return kEngineNames[static_cast<int>(test.param)];
                          });
+
+struct TapHolder {
+  MessageTap tap;
+};
+
+class ExpiryBesideBulkLoad : protected TapHolder, public ExpiryFixture {
+ protected:
+  ExpiryBesideBulkLoad() : ExpiryFixture(make_options(EngineKind::native, &tap)) {}
+
+  Task<Status> set_rows(Transaction& transaction) {
+    for (size_t index = 0; index < 1000; ++index) {
+      transaction.set_time_to_live(random.draw_duration(1s, 200s));
+      transaction.set("row/" + random.draw_bytes(8), Bytes(100, 'v'));
+    }
+    co_return Status();
+  }
+
+  Task<> load_rows() {
+    const auto body = [this](Transaction& transaction) { return set_rows(transaction); };
+    while (true) {
+      static_cast<void>(co_await run_transaction(database_, database_.get_default_tenant(), body));
+    }
+  }
+
+  Task<> check_key(Bytes key, Duration time) {
+    co_await sleep_for(time - world_.get_time());
+    const auto read = [&](Transaction& transaction) { return transaction.get(key); };
+    const auto value = co_await run_transaction(database_, database_.get_default_tenant(), read);
+    ++(value.is_ok() && !value->has_value() ? absent_count : present_count);
+  }
+
+  Random random{1};
+  int absent_count = 0;
+  int present_count = 0;
+  int shed_load_count = 0;
+  int shed_sweep_count = 0;
+};
+
+// The members lag by up to a second, and a sweep waits for that, so the bound is twice the usual
+// one.
+TEST_F(ExpiryBesideBulkLoad, SweepsKeepUpOnASaturatedTeam) {
+  constexpr int kProbeCount = 100;
+  const auto make_probe_key = [](int index) { return fmt::format("row/{:c}probe", index); };
+  commit_writes([&](Transaction& transaction) {
+    for (int index = 0; index < kProbeCount; ++index) {
+      transaction.set_time_to_live(2s + index * 100ms);
+      transaction.set(make_probe_key(index), "");
+    }
+  });
+  for (Process* node : cluster_.find_roles(RoleKind::storage)) node->get_device().slowdown = 10;
+  tap.subscribe<CommitRequest>(TapPoint::reply_sent, [this](const auto& call) {
+    if (!call.decode_reply().has_error(ErrorCode::server_overloaded)) return;
+    ++(call.decode_request().is_internal ? shed_sweep_count : shed_load_count);
+  });
+  Process& client = cluster_.get_client();
+  for (int count = 0; count < 32; ++count) client.spawn(load_rows());
+  for (int index = 0; index < kProbeCount; ++index) {
+    client.spawn(check_key(make_probe_key(index), world_.get_time() + 2s + index * 100ms + 4s));
+  }
+  ASSERT_TRUE(world_.run_until([&] { return absent_count + present_count == kProbeCount; }, 60s));
+  EXPECT_GT(shed_load_count, 0);
+  EXPECT_LE(shed_sweep_count, shed_load_count / 50);
+  EXPECT_LE(present_count, kProbeCount / 10);
+}
 
 }  // namespace
 }  // namespace cirrus::simulator

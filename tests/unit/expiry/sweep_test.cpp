@@ -110,6 +110,29 @@ TEST_F(SweepOfOneTeam, AMassExpiryIsPacedAndDelaysNoOtherTenant) {
   EXPECT_EQ(count_rows(), 0);
 }
 
+// The rows take over 5 s at the pace. The entry of one lease is stored, and that of the other is
+// not.
+TEST_F(SweepOfOneTeam, ABacklogDelaysNoLaterKeyOfItsTenant) {
+  const Duration due_time = world_.get_time() + 50s;
+  set_expiring("lease/stored", 52s);
+  for (size_t first = 0; first < 200'000; first += 1000) {
+    commit_writes([&](Transaction& transaction) {
+      transaction.set_time_to_live(due_time - world_.get_time());
+      for (size_t index = first; index < first + 1000; ++index) {
+        transaction.set(fmt::format("row/{:07}", index), "");
+      }
+    });
+  }
+  run_until_time(due_time + 1s);
+  set_expiring("lease/unstored", 1s);
+  run_until_time(due_time + 1900ms);
+  EXPECT_TRUE(has_key("lease/stored") && has_key("lease/unstored"));
+  run_until_time(due_time + 3s);
+  EXPECT_FALSE(has_key("lease/stored"));
+  EXPECT_FALSE(has_key("lease/unstored"));
+  EXPECT_GT(count_rows(), 50'000);
+}
+
 TEST_F(SweepOfOneTeam, ThePaceKeepsUpWithASteadyLoad) {
   for (size_t batch = 0; batch < 150; ++batch) {
     const Duration start_time = world_.get_time();

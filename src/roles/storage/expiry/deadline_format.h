@@ -42,8 +42,8 @@ struct DeadlineRecord {
   std::optional<Bytes> scan_key;
   // For each queue, a lower bound of the times of its entries.
   std::vector<UnixTime> first_times;
-  // Estimates since the last scan or fetch: the least size of the entries, if it is known yet, and
-  // the greatest size of the rows.
+  // Estimates since the last scan or fetch: the least size of the entries, if it is known yet,
+  // scaled by the later growth of the second; and the greatest size of the rows.
   std::optional<uint64_t> min_entry_bytes;
   uint64_t max_row_bytes = 0;
   CIRRUS_FIELDS((1, current_queue), (2, scan_key), (3, first_times), (4, min_entry_bytes),

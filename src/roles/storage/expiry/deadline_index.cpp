@@ -136,6 +136,36 @@ const std::vector<DeadlineEntry>& DeadlineIndex::take_entries(TenantId tenant,
   return entries;
 }
 
+std::vector<DeadlineEntry> DeadlineIndex::peek_unstored_entries(TenantId tenant,
+                                                                UnixTime first_time,
+                                                                DeadlineLimits& limits) const {
+  std::vector<DeadlineEntry> result;
+  const auto add_entries = [&](const DeadlineEntries& entries) {
+    for (auto next = entries.lower_bound({first_time});
+         next != entries.end() && limits.deduct_entry(*next); ++next) {
+      result.push_back(*next);
+    }
+  };
+  const auto position = tenants_.find(tenant);
+  if (position == tenants_.end()) return result;
+  if (position->second.written != nullptr) add_entries(position->second.written->entries);
+  add_entries(position->second.pending);
+  return result;
+}
+
+std::vector<DeadlineIndex::Cursor> DeadlineIndex::list_cursors_from(TenantId tenant,
+                                                                    UnixTime first_time) const {
+  std::vector<Cursor> cursors;
+  const auto position = tenants_.find(tenant);
+  for (uint8_t index = 0; position != tenants_.end() && index < kDeadlineQueueCount; ++index) {
+    const DeadlineEntry& first = position->second.queues[index].cursor;
+    if (first.time != UnixTime::max()) {
+      cursors.push_back({{tenant, index}, std::max(first, DeadlineEntry{first_time})});
+    }
+  }
+  return cursors;
+}
+
 std::shared_ptr<const DeadlineBatch> DeadlineIndex::begin_batch(Version version) {
   CIRRUS_ASSERT(batch_ == nullptr);
   for (const auto& [id, sweep] : sweeps_) {

@@ -62,6 +62,12 @@ class DeadlineIndex {
   const std::vector<DeadlineEntry>& take_entries(TenantId tenant, DeadlineLimits limits);
   void end_sweep(TenantId tenant) { sweeps_.erase(tenant); }
 
+  // These two find the entries from `first_time` on without consuming them, so that a sweep can
+  // pass a backlog. The first deducts its results from `limits`.
+  std::vector<DeadlineEntry> peek_unstored_entries(TenantId tenant, UnixTime first_time,
+                                                   DeadlineLimits& limits) const;
+  std::vector<Cursor> list_cursors_from(TenantId tenant, UnixTime first_time) const;
+
   // Scans, which add the entries of existing rows. A step must read a version that includes all
   // that the node had started to apply when get_scan_start_count() last changed.
 
@@ -86,7 +92,8 @@ class DeadlineIndex {
   // `min_entry_bytes` at their last estimate.
   std::vector<DeadlineQueueId> take_rebuild_candidates(uint64_t min_entry_bytes);
   // Takes estimates of the engine, and returns whether many of the tenant's entries may be
-  // outdated: they have doubled, or most rows have gone, since its last scan.
+  // outdated: they have doubled in proportion to its rows, or most rows have gone, since its last
+  // scan.
   bool record_sizes(TenantId tenant, uint64_t entry_bytes, uint64_t row_bytes);
   // Scans the tenant into its other queue, and then deletes the former one.
   // Requires: record_sizes() has returned true, and the node fetches none of the tenant's rows.

@@ -101,6 +101,14 @@ bool DeadlineIndex::record_sizes(TenantId tenant, uint64_t entry_bytes, uint64_t
   state->measured_entry_bytes = entry_bytes;
   DeadlineRecord& record = state->record;
   if (!record.min_entry_bytes.has_value()) changed_tenants_.insert(tenant);
+  // Entries that grow with the rows, as in a bulk load, are no sign of outdated ones.
+  if (record.min_entry_bytes.has_value() && record.max_row_bytes > 0 &&
+      row_bytes > record.max_row_bytes) {
+    const double growth =
+        static_cast<double>(row_bytes) / static_cast<double>(record.max_row_bytes);
+    record.min_entry_bytes = static_cast<uint64_t>(std::min(
+        growth * static_cast<double>(*record.min_entry_bytes), static_cast<double>(entry_bytes)));
+  }
   record.min_entry_bytes = std::min(record.min_entry_bytes.value_or(entry_bytes), entry_bytes);
   record.max_row_bytes = std::max(record.max_row_bytes, row_bytes);
   return entry_bytes > row_bytes / kMaxRowBytesPerEntryByte &&

@@ -17,8 +17,8 @@ constexpr Duration kRequestTimeout = 2s;
 constexpr size_t kMaxSweepCount = 64;
 constexpr size_t kMaxCommitKeyCount = 256;
 constexpr size_t kMaxCommitKeyBytes = 64 * kKibibyte;
-// A sweep holds about eight copies of its keys. Each may take the first size from the engine and
-// from memory, and those with a backlog share the second.
+// A sweep holds about eight copies of its keys. Each may take the first size from the engine,
+// from memory and past a backlog, and those with a backlog share the second.
 constexpr size_t kMinSweepKeyBytes = 16 * kKibibyte;
 constexpr size_t kSharedSweepKeyBytes = kMebibyte;
 constexpr size_t kSliceKeyCount = 256;
@@ -76,7 +76,8 @@ Task<> ExpirySweeper::schedule_sweeps() {
     measure_set_rate();
     index.follow_history(state_.context.views.get()->state.history, state_.team);
     std::vector<DueTenant> due_tenants;
-    if (index.has_entries() && !state_.termination.is_stranded()) {
+    // A lagging node would fail each sweep, and then write its entries again.
+    if (index.has_entries() && !state_.termination.is_stranded() && !state_.versions.is_lagging()) {
       co_await refresh_time_if_due();
       if (const std::optional<UnixTime> time = state_.clock.find_measured_time()) {
         due_tenants = list_due_tenants(*time - kGracePeriod);
@@ -111,10 +112,10 @@ Task<> ExpirySweeper::refresh_time_if_due() {
 
 std::vector<ExpirySweeper::DueTenant> ExpirySweeper::list_due_tenants(UnixTime latest_due_time) {
   std::vector<DueTenant> due_tenants;
-  std::set<TenantId> backlogged_tenants;
+  std::map<TenantId, UnixTime> backlogged_tenants;
   for (const TenantId tenant : state_.deadlines.list_due_tenants(latest_due_time)) {
     if (!can_sweep(tenant)) continue;
-    if (backlogged_tenants_.contains(tenant)) backlogged_tenants.insert(tenant);
+    backlogged_tenants.insert(backlogged_tenants_.extract(tenant));
     const UnixTime due_time = latest_due_time - get_sweep_delay(tenant);
     if (!sweeping_tenants_.contains(tenant) && state_.deadlines.has_due_entry(tenant, due_time)) {
       due_tenants.push_back({tenant, due_time});
@@ -140,18 +141,21 @@ DeadlineLimits ExpirySweeper::choose_limits(TenantId tenant, UnixTime due_time) 
 Task<> ExpirySweeper::sweep_tenant(TenantId tenant, UnixTime due_time) {
   Sweep sweep{tenant, due_time};
   std::vector<Bytes> keys = co_await take_due_keys(tenant, choose_limits(tenant, due_time));
+  const bool is_large = keys.size() >= kMaxCommitKeyCount;
   if (!keys.empty()) co_await sweep_keys(sweep, std::move(keys), 0);
   state_.deadlines.end_sweep(tenant);
   if (sweep.has_failed) co_await sleep_for(kFailureDelay);
   // The conflict may be with another member's sweep, to which this one then yields.
   if (sweep.has_conflicted) co_await sleep_for(get_sweep_delay(tenant));
   sweeping_tenants_.erase(tenant);
-  if (!state_.deadlines.has_due_entry(tenant, due_time)) {
+  // While sweeps are slow, a small one after each large one would only add its round trips.
+  const bool has_due_entry = state_.deadlines.has_due_entry(tenant, due_time);
+  if (has_due_entry || is_large) {
+    backlogged_tenants_[tenant] = due_time;
+  } else {
     backlogged_tenants_.erase(tenant);
-    co_return;
   }
-  backlogged_tenants_.insert(tenant);
-  backlog_found_.notify_all();
+  if (has_due_entry) backlog_found_.notify_all();
 }
 
 // Returns distinct absolute keys, in order.
@@ -161,23 +165,50 @@ Task<std::vector<Bytes>> ExpirySweeper::take_due_keys(TenantId tenant, DeadlineL
   if (const std::optional<DeadlineIndex::Cursor> cursor =
           index.begin_sweep(tenant, limits.due_time)) {
     CIRRUS_PROBE("a sweep reads stored deadlines");
-    auto job =
-        reader_.run_engine_job(kExpiryTenant, [engine = state_.engine, cursor = *cursor, limits] {
-          return read_deadline_page(*engine, cursor.queue, cursor.first, limits);
-        });
-    Result<DeadlinePage> page = co_await std::move(job);
-    if (!page.is_ok()) {
-      state_.termination.fail(page.get_error());
-      co_await sleep_forever();
-    }
-    index.consume_page(*cursor, *std::move(page));
+    index.consume_page(*cursor, co_await read_page(*cursor, limits));
   }
-  for (const DeadlineEntry& entry : index.take_entries(tenant, limits)) {
-    keys.push_back(make_absolute_key(tenant, entry.key));
-  }
+  const auto add_keys = [&](const std::vector<DeadlineEntry>& entries) {
+    for (const DeadlineEntry& entry : entries) keys.push_back(make_absolute_key(tenant, entry.key));
+  };
+  add_keys(index.take_entries(tenant, limits));
+  add_keys(co_await peek_recent_entries(tenant, limits));
   std::ranges::sort(keys);
   keys.erase(std::ranges::unique(keys).begin(), keys.end());
   co_return keys;
+}
+
+// Behind a backlog, returns the entries that have become due since the previous sweep. So a mass
+// expiry, or as many outdated entries, delay only the keys that are due at the same time.
+Task<std::vector<DeadlineEntry>> ExpirySweeper::peek_recent_entries(TenantId tenant,
+                                                                    DeadlineLimits limits) {
+  const DeadlineIndex& index = state_.deadlines;
+  const auto previous = backlogged_tenants_.find(tenant);
+  if (previous == backlogged_tenants_.end() || !index.has_due_entry(tenant, previous->second)) {
+    co_return std::vector<DeadlineEntry>();
+  }
+  CIRRUS_PROBE("a sweep passes a backlog");
+  const UnixTime first_time = previous->second;
+  std::vector<DeadlineEntry> entries = index.peek_unstored_entries(tenant, first_time, limits);
+  for (const DeadlineIndex::Cursor& cursor : index.list_cursors_from(tenant, first_time)) {
+    if (cursor.first.time > limits.due_time) continue;
+    DeadlinePage page = co_await read_page(cursor, limits);
+    for (DeadlineEntry& entry : page.entries) {
+      if (limits.deduct_entry(entry)) entries.push_back(std::move(entry));
+    }
+  }
+  co_return entries;
+}
+
+Task<DeadlinePage> ExpirySweeper::read_page(DeadlineIndex::Cursor cursor, DeadlineLimits limits) {
+  auto job = reader_.run_engine_job(kExpiryTenant, [engine = state_.engine, cursor, limits] {
+    return read_deadline_page(*engine, cursor.queue, cursor.first, limits);
+  });
+  Result<DeadlinePage> page = co_await std::move(job);
+  if (!page.is_ok()) {
+    state_.termination.fail(page.get_error());
+    co_await sleep_forever();
+  }
+  co_return *std::move(page);
 }
 
 double ExpirySweeper::get_clears_per_second() const {

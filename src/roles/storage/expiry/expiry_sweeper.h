@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "protocol/proxy_messages.h"
@@ -59,6 +60,8 @@ class ExpirySweeper {
   Task<> sweep_tenant(TenantId tenant, UnixTime due_time);
 
   Task<std::vector<Bytes>> take_due_keys(TenantId tenant, DeadlineLimits limits);
+  Task<std::vector<DeadlineEntry>> peek_recent_entries(TenantId tenant, DeadlineLimits limits);
+  Task<DeadlinePage> read_page(DeadlineIndex::Cursor cursor, DeadlineLimits limits);
 
   // Clears the due rows of `keys`, and returns the other rows with deadlines to the index.
   Task<> sweep_keys(Sweep& sweep, std::vector<Bytes> keys, uint32_t conflict_count);
@@ -76,8 +79,8 @@ class ExpirySweeper {
   DeadlineScanner scanner_{state_, reader_};
   FairSemaphore load_permits_;
   std::set<TenantId> sweeping_tenants_;
-  // Those whose last sweep has left due entries.
-  std::set<TenantId> backlogged_tenants_;
+  // Those whose last sweep has left due entries, or has filled a commit, with its due time.
+  std::map<TenantId, UnixTime> backlogged_tenants_;
   Instant next_sweep_time_;  // Paces the node's sweeps.
   // The recent rate of sets with deadlines, and its last sample.
   double sets_per_second_ = 0;
