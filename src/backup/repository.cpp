@@ -350,18 +350,18 @@ Task<Result<Manifest>> Repository::read_manifest(SequenceNumber sequence) const 
 
 Task<Result<std::vector<SequenceNumber>>> Repository::list_sequences(
     std::string_view prefix, std::string start_after) const {
-  const auto names =
+  const auto objects =
       co_await store_->list_objects(std::string(prefix), start_after, kListedSequenceCount);
-  CIRRUS_CO_RETURN_IF_ERROR(names);
+  CIRRUS_CO_RETURN_IF_ERROR(objects);
   std::vector<SequenceNumber> sequences;
-  for (const std::string& name : *names) {
+  for (const auto& [name, size] : *objects) {
     // A few names may be those of other programs' files.
     const auto sequence = parse_inverted_sequence(name.substr(prefix.size()));
     if (sequence.has_value()) sequences.push_back(*sequence);
   }
-  if (!sequences.empty() || names->size() < kListedSequenceCount) co_return sequences;
+  if (!sequences.empty() || objects->size() < kListedSequenceCount) co_return sequences;
   co_return make_error(ErrorCode::data_corrupt, "{}/{} is not a manifest; remove it",
-                       store_->get_url(), escape_bytes(names->front()));
+                       store_->get_url(), escape_bytes(objects->front().name));
 }
 
 Task<Result<SequenceNumber>> Repository::find_first_absent_manifest(SequenceNumber sequence) const {

@@ -29,8 +29,8 @@ class RetryingStore final : public ObjectStore {
         [this, name, offset, size] { return store_->read_object(name, offset, size); });
   }
 
-  Task<Result<std::vector<std::string>>> list_objects(std::string prefix, std::string start_after,
-                                                      size_t max_count) override {
+  Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
+                                                       size_t max_count) override {
     return run_attempts([this, prefix, start_after, max_count] {
       return store_->list_objects(prefix, start_after, max_count);
     });

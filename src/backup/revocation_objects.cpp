@@ -46,10 +46,13 @@ Task<Result<RevokedIds>> read_object(const Repository& repository, std::string n
 }
 
 Task<Result<std::vector<std::string>>> list_names(const Repository& repository) {
-  Result<std::vector<std::string>> names = co_await repository.get_store().list_objects(
-      std::string(kRevocationPrefix), "", kMaxObjectCount);
-  CIRRUS_CO_RETURN_IF_ERROR(names);
-  std::erase_if(*names, [](const std::string& name) { return !is_revocation_name(name); });
+  const auto objects = co_await repository.get_store().list_objects(std::string(kRevocationPrefix),
+                                                                    "", kMaxObjectCount);
+  CIRRUS_CO_RETURN_IF_ERROR(objects);
+  std::vector<std::string> names;
+  for (const auto& [name, size] : *objects) {
+    if (is_revocation_name(name)) names.push_back(name);
+  }
   co_return names;
 }
 

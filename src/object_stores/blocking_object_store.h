@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/time.h"
+#include "runtime/object_store.h"
 
 namespace cirrus {
 
@@ -26,9 +27,9 @@ class BlockingObjectStore {
                                ProgressCounter& progress) const = 0;
   virtual Result<Bytes> read_object(const std::string& name, uint64_t offset, size_t size,
                                     ProgressCounter& progress) const = 0;
-  virtual Result<std::vector<std::string>> list_objects(const std::string& prefix,
-                                                        const std::string& start_after,
-                                                        size_t max_count) const = 0;
+  virtual Result<std::vector<ListedObject>> list_objects(const std::string& prefix,
+                                                         const std::string& start_after,
+                                                         size_t max_count) const = 0;
   virtual Status delete_object(const std::string& name) const = 0;
 
   virtual std::string get_url() const = 0;

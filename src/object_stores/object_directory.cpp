@@ -136,17 +136,20 @@ Result<Bytes> ObjectDirectory::read_object(const std::string& name, uint64_t off
   return content;
 }
 
-Result<std::vector<std::string>> ObjectDirectory::list_objects(const std::string& prefix,
-                                                               const std::string& start_after,
-                                                               size_t max_count) const {
-  std::vector<std::string> names;
+Result<std::vector<ListedObject>> ObjectDirectory::list_objects(const std::string& prefix,
+                                                                const std::string& start_after,
+                                                                size_t max_count) const {
+  std::vector<ListedObject> listing;
   // In descending order. The name of a directory ends with '/'.
   std::vector<std::string> pending_names{prefix};
-  while (!pending_names.empty() && names.size() < max_count) {
+  while (!pending_names.empty() && listing.size() < max_count) {
     std::string name = std::move(pending_names.back());
     pending_names.pop_back();
     if (!name.ends_with('/')) {
-      if (name > start_after && !name.ends_with(kTemporarySuffix)) names.push_back(std::move(name));
+      if (name <= start_after || name.ends_with(kTemporarySuffix)) continue;
+      std::error_code error;
+      const uint64_t size = std::filesystem::file_size(root_ / name, error);
+      listing.push_back({std::move(name), error ? std::nullopt : std::optional(size)});
       continue;
     }
     if (name < start_after && !start_after.starts_with(name)) continue;
@@ -163,7 +166,7 @@ Result<std::vector<std::string>> ObjectDirectory::list_objects(const std::string
     }
     std::sort(pending_names.begin() + previous_count, pending_names.end(), std::greater());
   }
-  return names;
+  return listing;
 }
 
 Status ObjectDirectory::delete_object(const std::string& name) const {

@@ -21,9 +21,9 @@ class ObjectDirectory final : public BlockingObjectStore {
                        ProgressCounter& progress) const override;
   Result<Bytes> read_object(const std::string& name, uint64_t offset, size_t size,
                             ProgressCounter& progress) const override;
-  Result<std::vector<std::string>> list_objects(const std::string& prefix,
-                                                const std::string& start_after,
-                                                size_t max_count) const override;
+  Result<std::vector<ListedObject>> list_objects(const std::string& prefix,
+                                                 const std::string& start_after,
+                                                 size_t max_count) const override;
   Status delete_object(const std::string& name) const override;
 
   std::string get_url() const override { return concatenate(kScheme, root_.string()); }

@@ -125,11 +125,11 @@ Result<Bytes> S3Bucket::read_object(const std::string& name, uint64_t offset, si
   return std::move(response->body);
 }
 
-Result<std::vector<std::string>> S3Bucket::list_objects(const std::string& prefix,
-                                                        const std::string& start_after,
-                                                        size_t max_count) const {
+Result<std::vector<ListedObject>> S3Bucket::list_objects(const std::string& prefix,
+                                                         const std::string& start_after,
+                                                         size_t max_count) const {
   const Instant deadline = std::chrono::steady_clock::now() + kObjectOperationTimeout;
-  std::vector<std::string> names;
+  std::vector<ListedObject> listing;
   std::string continuation;
   const std::string start =
       start_after.empty() ? "" : "&start-after=" + percent_encode(key_prefix_ + start_after);
@@ -137,25 +137,25 @@ Result<std::vector<std::string>> S3Bucket::list_objects(const std::string& prefi
     const Result<S3Response> response = client_.send_request(
         {.target =
              fmt::format("/{}?{}list-type=2&max-keys={}&prefix={}{}", bucket_, continuation,
-                         std::min(max_count - names.size(), kMaxListedKeyCount),
+                         std::min(max_count - listing.size(), kMaxListedKeyCount),
                          percent_encode(key_prefix_ + prefix), continuation.empty() ? start : ""),
          .max_response_bytes = kMaxListingBytes});
     CIRRUS_RETURN_IF_ERROR(response);
     if (response->status_code != 200) return describe_failure(*response, "list", prefix);
     const Result<S3ListingPage> page = parse_s3_listing(response->body);
     CIRRUS_RETURN_IF_ERROR(page);
-    for (const std::string& key : page->keys) {
+    for (const auto& [key, size] : page->objects) {
       // Consoles and some servers represent a directory by a key that ends with '/'.
       if (key.starts_with(key_prefix_ + prefix) && !key.ends_with('/') &&
-          key > key_prefix_ + start_after && names.size() < max_count) {
-        names.push_back(key.substr(key_prefix_.size()));
+          key > key_prefix_ + start_after && listing.size() < max_count) {
+        listing.push_back({key.substr(key_prefix_.size()), size});
       }
     }
-    if (!std::ranges::is_sorted(names)) {
+    if (!std::ranges::is_sorted(listing, {}, &ListedObject::name)) {
       return make_error(ErrorCode::io_error, "{} does not list its keys in ascending order",
                         get_url());
     }
-    if (page->continuation_token.empty() || names.size() == max_count) return names;
+    if (page->continuation_token.empty() || listing.size() == max_count) return listing;
     continuation = fmt::format("continuation-token={}&", percent_encode(page->continuation_token));
   }
   return make_error(ErrorCode::timed_out, "the listing of {}/{} has not ended within {} s",

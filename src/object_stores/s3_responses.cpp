@@ -68,7 +68,9 @@ Result<S3ListingPage> parse_s3_listing(const Bytes& body) {
                       escape_bytes(body));
   }
   for (const auto& [name, element] : result) {
-    if (name == "Contents") page.keys.push_back(element.get("Key", ""));
+    if (name != "Contents") continue;
+    ListedObject& object = page.objects.emplace_back(ListedObject{element.get("Key", "")});
+    if (const auto size = element.get_optional<uint64_t>("Size")) object.size = *size;
   }
   return page;
 }

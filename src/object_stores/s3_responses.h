@@ -1,6 +1,7 @@
 #pragma once
 
 #include "object_stores/s3_client.h"
+#include "runtime/object_store.h"
 
 namespace cirrus {
 
@@ -11,8 +12,8 @@ Error convert_s3_error(const S3Response& response, std::string_view operation);
 
 // One response of ListObjectsV2. It may have fewer keys than requested, or none, and be truncated.
 struct S3ListingPage {
-  std::vector<std::string> keys;
-  std::string continuation_token;  // Empty on the last page.
+  std::vector<ListedObject> objects;  // Their names are whole keys.
+  std::string continuation_token;     // Empty on the last page.
 };
 
 // Fails with unavailable, because a response with status 200 may have invalid XML.

@@ -36,9 +36,9 @@ class ThreadedObjectStore final : public ObjectStore {
         });
   }
 
-  Task<Result<std::vector<std::string>>> list_objects(std::string prefix, std::string start_after,
-                                                      size_t max_count) override {
-    return run_operation<Result<std::vector<std::string>>>(
+  Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
+                                                       size_t max_count) override {
+    return run_operation<Result<std::vector<ListedObject>>>(
         [prefix, start_after, max_count](const BlockingObjectStore& store,
                                          ProgressCounter& /*progress*/) {
           return store.list_objects(prefix, start_after, max_count);

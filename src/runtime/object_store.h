@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,13 @@
 #include "runtime/task.h"
 
 namespace cirrus {
+
+struct ListedObject {
+  std::string name;
+  std::optional<uint64_t> size;  // Empty if the store does not report it.
+
+  friend bool operator==(const ListedObject&, const ListedObject&) = default;
+};
 
 // Immutable named objects outside the cluster, with the operations that S3 has too. A name is a
 // relative path of ASCII letters, digits, '-' and '/'.
@@ -28,11 +36,11 @@ class ObjectStore {
   // Returns fewer than `size` bytes only at the end of the object. Fails with file_not_found.
   virtual Task<Result<Bytes>> read_object(std::string name, uint64_t offset, size_t size) = 0;
 
-  // Returns the first `max_count` names that begin with `prefix` and exceed `start_after`, in
-  // ascending order. Requires: `prefix` ends with '/'.
-  virtual Task<Result<std::vector<std::string>>> list_objects(std::string prefix,
-                                                              std::string start_after,
-                                                              size_t max_count) = 0;
+  // Returns the first `max_count` objects whose names begin with `prefix` and exceed `start_after`,
+  // in ascending order. Requires: `prefix` ends with '/'.
+  virtual Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix,
+                                                               std::string start_after,
+                                                               size_t max_count) = 0;
 
   // Succeeds if the object is absent.
   virtual Task<Status> delete_object(std::string name) = 0;

@@ -8,9 +8,9 @@ namespace cirrus::backup {
 // Checks that the store still has the manifests and the objects of the chain, at a bounded rate,
 // and adds what it lacks to the context's pending changes. It reads no object's content.
 //
-// Listings find the absent objects. Slower rounds read each manifest and the last byte of each
-// object, which also finds the truncated and the unreadable ones. The manifests record the position
-// of each round over the whole chain, so that the next manager continues it.
+// Listings find the absent and the truncated objects. Slower rounds read each manifest and the last
+// byte of each object, which also finds the unreadable ones. The manifests record the position of
+// each round over the whole chain, so that the next manager continues it.
 class ChainAudit {
  public:
   ChainAudit(ManagerContext& context, const Repository& repository);

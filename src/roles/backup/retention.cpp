@@ -173,13 +173,15 @@ Task<Status> Retention::delete_data_objects(SequenceNumber first_sequence,
   std::string start_after =
       make_data_name_prefix(first_sequence - std::min(first_sequence, kLateObjectSequenceCount));
   while (start_after < end_name) {
-    auto names = co_await repository_.get_store().list_objects(std::string(kDataPrefix),
-                                                               start_after, kListedNameCount);
-    CIRRUS_CO_RETURN_IF_ERROR(names);
-    start_after = names->size() < kListedNameCount ? end_name : names->back();
-    std::erase_if(*names,
-                  [&](const std::string& name) { return !is_data_name(name) || name >= end_name; });
-    const Status status = co_await delete_objects(*std::move(names));
+    const auto objects = co_await repository_.get_store().list_objects(
+        std::string(kDataPrefix), start_after, kListedNameCount);
+    CIRRUS_CO_RETURN_IF_ERROR(objects);
+    start_after = objects->size() < kListedNameCount ? end_name : objects->back().name;
+    std::vector<std::string> names;
+    for (const auto& [name, size] : *objects) {
+      if (is_data_name(name) && name < end_name) names.push_back(name);
+    }
+    const Status status = co_await delete_objects(std::move(names));
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();

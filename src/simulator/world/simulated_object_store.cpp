@@ -8,7 +8,8 @@ namespace cirrus::simulator {
 
 Task<Status> SimulatedObjectStore::delay_operation() {
   constexpr Duration kOperationTimeout = 5s;
-  if (faults_.is_unresponsive) {
+  const Scheduler& client = co_await GetScheduler{};
+  if (faults_.is_unresponsive || faults_.cut_off_client == &client) {
     co_await sleep_for(kOperationTimeout);
     co_return make_error(ErrorCode::timed_out, "{} has not answered", url_);
   }
@@ -75,19 +76,19 @@ Task<Result<Bytes>> SimulatedObjectStore::read_object(std::string name, uint64_t
   co_return content;
 }
 
-Task<Result<std::vector<std::string>>> SimulatedObjectStore::list_objects(std::string prefix,
-                                                                          std::string start_after,
-                                                                          size_t max_count) {
+Task<Result<std::vector<ListedObject>>> SimulatedObjectStore::list_objects(std::string prefix,
+                                                                           std::string start_after,
+                                                                           size_t max_count) {
   const Status status = co_await delay_operation();
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  std::vector<std::string> names;
+  std::vector<ListedObject> listing;
   const std::map<std::string, Bytes>& objects = get_visible_objects();
   for (auto object = objects.upper_bound(std::max(prefix, start_after));
-       object != objects.end() && object->first.starts_with(prefix) && names.size() < max_count;
+       object != objects.end() && object->first.starts_with(prefix) && listing.size() < max_count;
        ++object) {
-    names.push_back(object->first);
+    listing.push_back({object->first, object->second.size()});
   }
-  co_return names;
+  co_return listing;
 }
 
 Task<Status> SimulatedObjectStore::delete_object(std::string name) {

@@ -18,7 +18,8 @@ struct ObjectStoreFaults {
   double error_probability = 0;
   ErrorCode error_code = ErrorCode::io_error;
   Duration max_delayed_creation = 2s;
-  bool is_unresponsive = false;  // Every operation then fails after a timeout.
+  bool is_unresponsive = false;               // Every operation then fails after a timeout.
+  const Scheduler* cut_off_client = nullptr;  // So do the operations of this process alone.
   // Operations see an empty directory instead, as below a mount point. It accepts objects.
   bool is_unmounted = false;
   // A creation fails with disk_full if the objects would exceed this size.
@@ -34,8 +35,8 @@ class SimulatedObjectStore final : public ObjectStore {
 
   Task<Status> create_object(std::string name, Bytes content) override;
   Task<Result<Bytes>> read_object(std::string name, uint64_t offset, size_t size) override;
-  Task<Result<std::vector<std::string>>> list_objects(std::string prefix, std::string start_after,
-                                                      size_t max_count) override;
+  Task<Result<std::vector<ListedObject>>> list_objects(std::string prefix, std::string start_after,
+                                                       size_t max_count) override;
   Task<Status> delete_object(std::string name) override;
   const std::string& get_url() const override { return url_; }
 

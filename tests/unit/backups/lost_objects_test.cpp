@@ -224,6 +224,18 @@ TEST_F(LongBackupChain, TheLossOfAnyObjectEndsItsWindowWithinOneRoundOfListings)
   check_listed_windows(2);
 }
 
+TEST_F(LongBackupChain, TheTruncationOfAnyObjectEndsItsWindowWithinOneRoundOfListings) {
+  // The newest segment has no marker yet.
+  for (const size_t sequence : {745, 700, 512, 383, 200, 41}) {
+    const std::string name = sequence % 2 == 0 ? manifests.at(sequence).mutation_objects.at(0).name
+                                               : backup::make_manifest_name(sequence);
+    get_objects().at(name).pop_back();
+    run_for(4s);
+    EXPECT_EQ(get_first_window_end(), manifests.at(sequence - 1).end_version) << sequence;
+  }
+  check_listed_windows(2);
+}
+
 TEST_F(LongBackupChain, TheLossOfManyManifestsEndsTheWindowWithinOneRoundOfListings) {
   for (size_t sequence = 100; sequence < 600; ++sequence) {
     get_objects().erase(backup::make_manifest_name(sequence));
@@ -245,15 +257,16 @@ TEST_F(LongBackupChain, ThePlanOfARestoreReadsOverAHundredManifestsASecond) {
 
 TEST_F(LongBackupChain, ANewManagerReadsOnlyTheManifestsWithoutAMarker) {
   // The reads reach this manifest last, so the window shows whether the listings read it.
-  get_objects().at(backup::make_manifest_name(50)).pop_back();
+  get_objects().at(backup::make_manifest_name(50)).back() ^= 1;
   get_objects().erase(manifests.at(300).mutation_objects.at(0).name);
   restart_manager();
   run_for(6s);
   EXPECT_EQ(get_first_window_end(), manifests.at(299).end_version);
 }
 
-TEST_F(LongBackupChain, TheReadsReachATruncatedObjectAlthoughEachManagerRunsForSeconds) {
-  get_objects().at(manifests.at(40).mutation_objects.at(0).name).pop_back();
+TEST_F(LongBackupChain, TheReadsReachAnUnreadableObjectAlthoughEachManagerRunsForSeconds) {
+  get_store().get_faults().read_errors[manifests.at(40).mutation_objects.at(0).name] =
+      ErrorCode::data_corrupt;
   for (int count = 0; count < 10; ++count, run_for(10s)) restart_manager();
   EXPECT_EQ(get_first_window_end(), manifests.at(39).end_version);
 }

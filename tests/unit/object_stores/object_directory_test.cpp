@@ -18,11 +18,11 @@ class ObjectDirectoryTest : public testing::Test {
   ProgressCounter progress;
 };
 
-TEST_F(ObjectDirectoryTest, AListingStartsAfterAName) {
+TEST_F(ObjectDirectoryTest, AListingStartsAfterANameAndHasTheSizes) {
   for (const char* name : {"data/0/1", "data/1/1", "data/1/2", "data/2/0"}) {
-    ASSERT_TRUE(directory.create_object(name, "", 1, progress).is_ok());
+    ASSERT_TRUE(directory.create_object(name, "abc", 1, progress).is_ok());
   }
-  const std::vector<std::string> expected{"data/1/2", "data/2/0"};
+  const std::vector<ListedObject> expected{{"data/1/2", 3}, {"data/2/0", 3}};
   EXPECT_EQ(*directory.list_objects("data/", "data/1/1", 10), expected);
 }
 
