@@ -3,6 +3,7 @@
 #include <set>
 
 #include "backup/history_check.h"
+#include "base/probe.h"
 #include "cluster/status/cluster_health.h"
 #include "runtime/ticks.h"
 
@@ -11,6 +12,9 @@ namespace {
 
 constexpr Duration kRefreshInterval = 5s;
 constexpr Duration kProbeInterval = 500ms;
+// The worker of a task that takes this long is probed, and has as long to answer.
+constexpr Duration kOverdueTimeout = 1500ms;
+constexpr Duration kFastProbeTimeout = 500ms;
 // One node that copied the streams of 95 teams lagged by 10 s (journal/fleet.md).
 constexpr size_t kTeamsPerWorker = 16;
 
@@ -62,8 +66,47 @@ Task<> TaskDispatcher::start_probes() {
   }
 }
 
+rpc::Call<rpc::Empty> TaskDispatcher::start_probe(const Address& worker) {
+  return context_.transport.call({worker, kBackupService}, CheckStoreRequest{destination_});
+}
+
+Task<> TaskDispatcher::wait_for_store_loss(Address worker) {
+  while (true) {
+    co_await sleep_for(kOverdueTimeout);
+    const auto [entry, is_new] = recent_checks_.try_emplace(worker);
+    const Future<bool> check = entry->second;
+    if (is_new) tasks_.spawn(run_check(worker, check));
+    const bool is_lost = co_await check;
+    if (is_lost) co_return;
+  }
+}
+
+Task<> TaskDispatcher::run_check(Address worker, Future<bool> is_lost) {
+  const bool has_lost_store = co_await detect_store_loss(worker);
+  if (has_lost_store) {
+    CIRRUS_PROBE("a backup repeats the tasks of a worker that has lost the store");
+    table_.record_failure(worker, context_.runtime.get_time());
+  }
+  is_lost.set_value(has_lost_store);
+  co_await sleep_for(kOverdueTimeout);
+  recent_checks_.erase(worker);
+}
+
+Task<bool> TaskDispatcher::detect_store_loss(Address worker) {
+  std::vector<Address> others = table_.list_usable_workers();
+  std::erase(others, worker);
+  if (others.empty()) others.push_back(context_.node.address);
+  if (others.front() == worker) co_return false;
+  auto probe = start_probe(worker);
+  auto other_probe = start_probe(others[context_.runtime.get_random().draw_below(others.size())]);
+  const Result<rpc::Empty> other_reply = co_await other_probe.get_result(kFastProbeTimeout);
+  if (!other_reply.is_ok()) co_return false;
+  const Result<rpc::Empty> reply = co_await probe.get_result(kOverdueTimeout);
+  co_return !reply.is_ok();
+}
+
 Task<> TaskDispatcher::probe_worker(Address worker) {
-  auto call = context_.transport.call({worker, kBackupService}, CheckStoreRequest{destination_});
+  auto call = start_probe(worker);
   const Result<rpc::Empty> reply = co_await call.get_result(kTaskTimeout);
   table_.end_probe(worker, reply.is_ok(), context_.runtime.get_time());
 }

@@ -67,7 +67,8 @@ void WorkerTable::record_success(const Address& worker, Duration duration, Insta
 }
 
 void WorkerTable::record_failure(const Address& worker, Instant now) {
-  WorkerState& state = states_.at(worker);
+  // A check can outlast the worker's tasks, and its entry.
+  WorkerState& state = states_[worker];
   if (std::exchange(state.is_usable, false)) {
     if (now - state.next_probe_time > kFailureMemoryDuration) state.failure_count = 0;
     state.next_probe_time =

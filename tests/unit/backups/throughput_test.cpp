@@ -92,6 +92,21 @@ TEST_F(BackupThroughput, ABurstUsesASlowSharedLinkOnlyOnce) {
   EXPECT_LT(get_store().count_stored_bytes(), value_count * kValueBytes * 5 / 4);
 }
 
+TEST_F(BackupThroughput, AnyNodeThatLosesTheStoreButTheManagersCausesNoStall) {
+  options.machines.insert(options.machines.end(), 3, {kStatelessOnly});
+  start_cluster();
+  start_backup();
+  const Process& manager = cluster->find_role(RoleKind::backup);
+  for (Process* node : cluster->get_nodes()) {
+    if (node == &manager) continue;
+    get_store().get_faults().cut_off_client = &node->get_runtime().get_scheduler();
+    for (int count = 0; count < 16; ++count, run_for(500ms))
+      ASSERT_LT(get_status().progress.lag.value(), 6s) << node->get_name();
+  }
+  get_store().get_faults() = {};
+  check_window(wait_for_current_window(), 3);
+}
+
 TEST_F(BackupThroughput, VerificationAndRetentionOverlapTheirRequests) {
   options.roles.backup->retention_interval = 1s;
   start_cluster();
