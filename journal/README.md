@@ -100,6 +100,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Backup and restore](backup.md)
 - [Keeping the listed windows true](backup-store-checks.md)
 - [The leases of restores](restore-leases.md)
+- [The speed of a restore](restore-speed.md)
 - [The cluster clock](cluster-clock.md)
 - [Change feeds](change-feeds.md)
 - [Expiry](expiry.md)

@@ -84,14 +84,23 @@ Task<Status> read_adjacent_blocks(const Repository& repository,
   ObjectStore& store = repository.get_store();
   const std::string& name = blocks[run.front()].object->name;
   const uint64_t offset = blocks[run.front()].entry.offset;
-  const Result<Bytes> stored = co_await repository.read_object(
+  Result<Bytes> stored = co_await repository.read_object(
       name, offset, get_end_offset(blocks[run.back()].entry) - offset);
   if (!stored.is_ok()) co_return describe_object_error(store, name, stored.get_error());
-  BlockCodec codec(repository.get_backup_key(), name);
-  for (const size_t index : run) {
-    Result<Bytes> content = decode_stored_block(codec, *stored, offset, blocks[index].entry);
+  std::vector<BlockEntry> entries(run.size());
+  std::ranges::transform(run, entries.begin(), [&](size_t index) { return blocks[index].entry; });
+  const auto decoded = std::make_shared<std::vector<Result<Bytes>>>();
+  std::function<void()> decode = [decoded, name, offset, key = repository.get_backup_key(),
+                                  entries = std::move(entries), content = *std::move(stored)] {
+    BlockCodec codec(key, name);
+    for (const BlockEntry& entry : entries)
+      decoded->push_back(decode_stored_block(codec, content, offset, entry));
+  };
+  co_await repository.get_runtime().run_in_worker(std::move(decode));
+  for (size_t index = 0; index < run.size(); ++index) {
+    Result<Bytes>& content = (*decoded)[index];
     if (!content.is_ok()) co_return describe_object_error(store, name, content.get_error());
-    contents[index] = *std::move(content);
+    contents[run[index]] = *std::move(content);
   }
   co_return Status();
 }
@@ -229,15 +238,23 @@ Task<Result<std::vector<LocatedBlock>>> find_blocks(const Repository& repository
   co_return blocks;
 }
 
+Status check_description(const Repository& repository, const DataObject& object,
+                         std::span<const LocatedBlock> blocks) {
+  const auto is_description = [](const LocatedBlock& block) {
+    return block.entry.tenant == kNoTenant;
+  };
+  if (std::ranges::count_if(blocks, is_description) == 1 && is_description(blocks.front()))
+    return {};
+  return describe_object_error(repository.get_store(), object.name,
+                               {ErrorCode::data_corrupt, "it lacks its description"});
+}
+
 Task<Result<Bytes>> read_description(const Repository& repository, const DataObject& object) {
   std::vector<const DataObject*> objects{&object};
   const auto blocks =
       co_await find_blocks(repository, std::move(objects), std::span(&kNoTenant, 1));
   CIRRUS_CO_RETURN_IF_ERROR(blocks);
-  if (blocks->size() != 1) {
-    co_return describe_object_error(repository.get_store(), object.name,
-                                    {ErrorCode::data_corrupt, "it lacks its description"});
-  }
+  CIRRUS_CO_RETURN_IF_ERROR(check_description(repository, object, *blocks));
   Result<std::vector<Bytes>> contents = co_await read_blocks(repository, *blocks);
   CIRRUS_CO_RETURN_IF_ERROR(contents);
   co_return std::move(contents->front());

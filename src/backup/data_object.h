@@ -67,8 +67,9 @@ struct LocatedBlock {
   BlockEntry entry;
 };
 
-// Returns the contents of `blocks` in their order, with one request for adjacent ones. This and the
-// next functions fail with data_corrupt or file_not_found, and then name the object.
+// Returns the contents of `blocks` in their order, with one request for adjacent ones, and decodes
+// them outside the event loop. This and the next functions fail with data_corrupt or
+// file_not_found, and then name the object.
 Task<Result<std::vector<Bytes>>> read_blocks(const Repository& repository,
                                              std::span<const LocatedBlock> blocks);
 
@@ -79,6 +80,10 @@ Task<Status> verify_object(const Repository& repository, DataObject object);
 Task<Result<std::vector<LocatedBlock>>> find_blocks(const Repository& repository,
                                                     std::vector<const DataObject*> objects,
                                                     std::span<const TenantId> tenants);
+
+// Fails unless the first of the object's `blocks`, and no other, is of kNoTenant.
+Status check_description(const Repository& repository, const DataObject& object,
+                         std::span<const LocatedBlock> blocks);
 
 // Reads the only block of kNoTenant.
 Task<Result<Bytes>> read_description(const Repository& repository, const DataObject& object);

@@ -7,37 +7,41 @@
 
 namespace cirrus::backup {
 
-// Reads consecutive manifests, several at a time.
+// Reads consecutive manifests, several ahead of the caller.
 class ManifestScanner {
  public:
   ManifestScanner(const Repository& repository, SequenceNumber first_sequence,
                   SequenceNumber last_sequence)
       : repository_(repository), next_sequence_(first_sequence), last_sequence_(last_sequence) {}
 
-  bool has_next() const { return !manifests_.empty() || next_sequence_ <= last_sequence_; }
+  bool has_next() const { return !reads_.empty() || next_sequence_ <= last_sequence_; }
 
   // After an error, the scan continues with the following manifest. Requires: has_next().
   Task<Result<Manifest>> read_next() {
-    if (manifests_.empty()) {
-      std::vector<Task<Result<Manifest>>> reads;
-      while (reads.size() < kConcurrentReadCount && next_sequence_ <= last_sequence_) {
-        reads.push_back(repository_.read_manifest(next_sequence_++));
-      }
-      std::vector<Result<Manifest>> results = co_await run_all(std::move(reads));
-      std::ranges::move(results, std::back_inserter(manifests_));
+    while (reads_.size() < kConcurrentReadCount && next_sequence_ <= last_sequence_) {
+      Read& read = reads_.emplace_back(repository_.get_runtime().get_scheduler());
+      read.task.spawn(store_result(repository_.read_manifest(next_sequence_++), read.manifest));
     }
-    Result<Manifest> manifest = std::move(manifests_.front());
-    manifests_.pop_front();
+    co_await reads_.front().task.join();
+    Result<Manifest> manifest = *std::move(reads_.front().manifest);
+    reads_.pop_front();
     co_return manifest;
   }
 
  private:
   static constexpr size_t kConcurrentReadCount = 32;
 
+  struct Read {
+    explicit Read(Scheduler& scheduler) : task(scheduler) {}
+
+    std::optional<Result<Manifest>> manifest;
+    TaskGroup task;
+  };
+
   const Repository& repository_;
   SequenceNumber next_sequence_;
   SequenceNumber last_sequence_;
-  std::deque<Result<Manifest>> manifests_;
+  std::deque<Read> reads_;
 };
 
 }  // namespace cirrus::backup

@@ -239,6 +239,9 @@ Task<Result<TenantCatalog>> read_catalog(const Repository& repository, RestorePl
   while (scanner.has_next()) {
     const Result<Manifest> manifest = co_await scanner.read_next();
     CIRRUS_CO_RETURN_IF_ERROR(manifest);
+    if (manifest->sequence <= plan.pass.last_sequence) {
+      for (const PageObject& pages : manifest->page_objects) catalog.page_sizes.add_object(pages);
+    }
     for (const CatalogChange& change : manifest->catalog_changes) {
       if (stored->version < change.version && change.version <= plan.version) {
         apply_change(change, tenants, catalog);

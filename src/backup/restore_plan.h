@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "backup/page_sizes.h"
 #include "backup/repository.h"
 
 namespace cirrus::backup {
@@ -18,6 +19,7 @@ struct TenantCatalog {
   // The last deletion of each name since the snapshot pass began.
   std::map<Bytes, Version> deletion_versions;
   TenantQuota default_quota;
+  PageSizes page_sizes;
 };
 
 // The data at `version` consists of the pages of `pass` and the later mutations, all of which are

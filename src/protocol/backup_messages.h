@@ -33,8 +33,10 @@ struct BackupProgress {
   std::optional<Error> error;
   // The cluster may not write to the store until `backup start` is repeated. `error` says why.
   bool is_suspended = false;
+  // The end of the last manifest, even outside a window. Absent from version 0.4.0.
+  std::optional<Version> copied_version;
   CIRRUS_FIELDS((1, windows), (2, lag), (3, is_window_open), (4, snapshot_bytes), (5, error),
-                (6, is_suspended));
+                (6, is_suspended), (7, copied_version));
 };
 
 // From the distributor to kBackupService of its own node, before it configures `destination`. Fails
@@ -108,9 +110,21 @@ struct RestoredTenant {
   CIRRUS_FIELDS((1, name), (2, quota), (3, id), (4, is_read_only), (30, feeds));
 };
 
+// Divides a staging tenant into shards, which the distributor spreads over the teams while they are
+// empty. Only the speed of a restore depends on it, and version 0.4.0 ignores it.
+struct StagingSplit {
+  static constexpr size_t kMaxKeyCount = 64;
+
+  TenantId tenant = 0;
+  std::vector<Bytes> keys;  // Relative.
+  CIRRUS_FIELDS((1, tenant), (2, keys));
+};
+
 struct BeginRestoreReply {
   std::vector<TenantId> tenants;  // In the order of the request's names.
-  CIRRUS_FIELDS((1, tenants));
+  // A move of the tenant's shard prevents the request's split until it has ended.
+  bool is_split_pending = false;
+  CIRRUS_FIELDS((1, tenants), (2, is_split_pending));
 };
 
 // Begins the lease, and creates a staging tenant for each name. Fails with tenant_already_exists
@@ -124,7 +138,9 @@ struct BeginRestoreRequest {
   std::vector<Bytes> names;
   bool replaces_default_tenant = false;
   std::optional<uint64_t> store_id;  // See RestoreLease.
-  CIRRUS_FIELDS((1, restore), (2, names), (3, replaces_default_tenant), (4, store_id));
+  // Of a tenant that an earlier request has created. The request then has no names.
+  std::optional<StagingSplit> split;
+  CIRRUS_FIELDS((1, restore), (2, names), (3, replaces_default_tenant), (4, store_id), (5, split));
 };
 
 // The distributor deletes the staging tenants of a restore whose lease has expired. Until then, a

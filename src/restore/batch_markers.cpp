@@ -1,5 +1,7 @@
 #include "restore/batch_markers.h"
 
+#include "runtime/combinators.h"
+
 namespace cirrus::restore {
 namespace {
 
@@ -35,12 +37,15 @@ Task<Status> remove_markers(Transaction& transaction) {
 }
 
 Task<Result<bool>> claim_batch(Transaction& transaction, Bytes fingerprint, uint64_t batch_index) {
+  const Bytes key = concatenate(kFingerprintKey, encode_big_endian(batch_index));
+  std::optional<Result<RangeResult>> marker;
+  TaskGroup marker_read(co_await GetScheduler{});
+  marker_read.spawn(store_result(read_reserved_key(transaction, key), marker));
   const Status status = co_await check_fingerprint(transaction, std::move(fingerprint));
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  const Bytes key = concatenate(kFingerprintKey, encode_big_endian(batch_index));
-  const Result<RangeResult> marker = co_await read_reserved_key(transaction, key);
-  CIRRUS_CO_RETURN_IF_ERROR(marker);
-  if (!marker->rows.empty()) co_return false;
+  co_await marker_read.join();
+  CIRRUS_CO_RETURN_IF_ERROR(*marker);
+  if (!(*marker)->rows.empty()) co_return false;
   transaction.enable_system_key_writes();
   transaction.set(key, "");
   co_return true;

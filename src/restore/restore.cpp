@@ -3,6 +3,7 @@
 #include "base/software_version.h"
 #include "client/transaction.h"
 #include "restore/staging.h"
+#include "restore/staging_splits.h"
 
 namespace cirrus {
 namespace {
@@ -100,6 +101,7 @@ Task<Result<restore::TenantSource>> make_source(const backup::Repository& reposi
   std::ranges::transform(*tenants, ids.begin(), &backup::CatalogTenant::id);
   restore::TenantSource source{
       .tenants = *tenants,
+      .splits = restore::plan_splits(catalog->page_sizes, ids, request.options.min_shard_bytes),
       .write_data = [&repository, plan = *plan, ids](backup::ReplayTarget& target) {
         return replay_plan(repository, plan, ids, target);
       }};

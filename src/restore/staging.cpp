@@ -2,13 +2,14 @@
 
 #include "base/probe.h"
 #include "restore/batch_markers.h"
+#include "restore/staging_splits.h"
 #include "restore/tenant_writer.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::restore {
 namespace {
 
-constexpr size_t kConcurrentTransactionCount = 256;
+constexpr size_t kConcurrentTransactionCount = 1024;
 
 class StagingJob {
  public:
@@ -27,12 +28,15 @@ class StagingJob {
     const Result<bool> is_resumed = co_await choose_restore_id();
     CIRRUS_CO_RETURN_IF_ERROR(is_resumed);
     Status status = co_await create_staging_tenants();
+    TaskGroup splits(database_.get_runtime().get_scheduler());
+    if (status.is_ok()) splits.spawn(split_staging_tenants());
     if (status.is_ok() && is_resumable() && !*is_resumed) {
       status = co_await run_in_each_tenant([this](Transaction& transaction) {
         return write_fingerprint(transaction, source_.fingerprint);
       });
     }
     if (status.is_ok()) status = co_await write_tenants_while_leased();
+    splits.cancel_all();
     if (status.is_ok()) status = co_await raise_version();
     if (status.is_ok() && is_resumable()) status = co_await run_in_each_tenant(remove_markers);
     if (status.is_ok()) status = co_await client_.publish_restore(publication_);
@@ -129,6 +133,16 @@ class StagingJob {
       }
     }
     co_return Status();
+  }
+
+  Task<> split_staging_tenants() {
+    std::vector<StagingSplit> splits = source_.splits;
+    for (StagingSplit& split : splits) {
+      const auto tenant =
+          std::ranges::find(source_.tenants, split.tenant, &backup::CatalogTenant::id);
+      split.tenant = publication_.tenants.at(tenant - source_.tenants.begin()).id;
+    }
+    return apply_splits(client_, publication_.restore, std::move(splits));
   }
 
   Task<Status> write_tenants() {

@@ -23,6 +23,7 @@ struct WrittenData {
 struct TenantSource {
   // With the ids under which `write_data` sends their data, and with their new names.
   std::vector<backup::CatalogTenant> tenants;
+  std::vector<StagingSplit> splits;  // With the same ids.
   // Set if the tenants replace those of an empty cluster.
   std::optional<ClusterReplacement> replacement;
   // Set if every run of `write_data` with this fingerprint makes the same calls. An interrupted

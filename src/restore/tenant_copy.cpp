@@ -89,6 +89,8 @@ Task<Status> write_export(Database& database, const backup::Repository& reposito
 
 Task<Status> clone_tenant(Database& database, Bytes name, Bytes new_name, RestoreOptions options,
                           RestoreProgress& progress) {
+  // A wait for the backup could outlast the copy's own hold on the logs.
+  options.backup_backlog_bytes = SIZE_MAX;
   BackupClient client(database);
   const Result<TenantInfo> tenant = co_await client.find_tenant(std::move(name));
   CIRRUS_CO_RETURN_IF_ERROR(tenant);

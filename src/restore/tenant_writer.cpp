@@ -1,13 +1,14 @@
 #include "restore/tenant_writer.h"
 
-#include "protocol/backup_messages.h"
+#include "base/probe.h"
 #include "protocol/stored_value.h"
+#include "restore/backup_client.h"
 #include "restore/batch_markers.h"
 
 namespace cirrus::restore {
 namespace {
 
-constexpr size_t kMaxCommitCount = 256;
+constexpr Duration kBackupPollInterval = 250ms;
 // A page of a backup slightly exceeds the size of a transaction, and should not become two.
 constexpr size_t kRowBatchFactor = 2;
 
@@ -61,13 +62,35 @@ TenantWriter::TenantWriter(Database& database, std::map<TenantId, Tenant> destin
       options_(options),
       progress_(progress),
       buffer_(options.mutation_buffer_bytes, options.transaction_bytes),
-      commits_(database.get_runtime().get_scheduler()) {}
+      window_(options.max_in_flight_bytes),
+      backlog_(options.backup_backlog_bytes),
+      monitor_(database.get_runtime().get_scheduler()),
+      commits_(database.get_runtime().get_scheduler()) {
+  monitor_.spawn(monitor_backup());
+}
+
+Task<> TenantWriter::monitor_backup() {
+  BackupClient client(database_);
+  while (true) {
+    co_await sleep_for(kBackupPollInterval);
+    const uint64_t written_bytes = progress_.written_bytes;
+    const Result<BackupStatus> cluster = co_await client.get_status();
+    // After a permanent error, the commits must run to report it.
+    backlog_.record_status(cluster.is_ok() ? *cluster : BackupStatus(), written_bytes,
+                           database_.get_runtime().get_time());
+    if (backlog_.is_excessive()) CIRRUS_PROBE("a restore waits for the running backup");
+    limits_changed_.notify_all();
+  }
+}
 
 Task<Status> TenantWriter::write_rows(TenantId tenant, KeyValueList rows) {
+  const size_t max_batch_bytes = kRowBatchFactor * options_.transaction_bytes;
   WriteBatch batch{tenant};
+  // A mutation has one byte more than its row.
+  batch.mutations.reserve_bytes(std::min(rows.get_byte_size() + rows.size(), max_batch_bytes));
   for (const auto& [key, value] : rows) {
     batch.mutations.push_back({MutationType::set, key, value});
-    if (batch.mutations.get_byte_size() >= kRowBatchFactor * options_.transaction_bytes) {
+    if (batch.mutations.get_byte_size() >= max_batch_bytes) {
       co_await start_batch(std::exchange(batch, {tenant}));
     }
   }
@@ -98,39 +121,49 @@ Task<> TenantWriter::flush_buffer() {
 }
 
 Task<> TenantWriter::start_batch(WriteBatch batch) {
-  while (in_flight_bytes_ >= options_.max_in_flight_bytes) co_await batch_ended_.wait();
-  co_await commits_.wait_until_at_most(kMaxCommitCount - 1);
+  while (status_.is_ok() && (!window_.has_room() || backlog_.is_excessive()))
+    co_await limits_changed_.wait();
   if (!status_.is_ok()) co_return;
-  for (const MutationView& mutation : batch.mutations)
-    progress_.has_deadlines |= has_deadline(mutation);
-  in_flight_bytes_ += batch.mutations.get_byte_size();
+  window_.record_start(batch.mutations.get_byte_size());
   commits_.spawn(commit_batch(std::move(batch), batch_count_++));
 }
 
 Task<Result<bool>> TenantWriter::add_batch(Transaction& transaction, const WriteBatch& batch,
                                            uint64_t batch_index) {
-  if (!fingerprint_.empty()) {
-    const Result<bool> is_claimed = co_await claim_batch(transaction, fingerprint_, batch_index);
-    if (!is_claimed.is_ok() || !*is_claimed) co_return is_claimed;
-  }
+  Result<bool> is_claimed = true;
+  if (!fingerprint_.empty())
+    is_claimed = co_await claim_batch(transaction, fingerprint_, batch_index);
+  CIRRUS_CO_RETURN_IF_ERROR(is_claimed);
+  // Here it shares the cache misses with the copy into the transaction.
+  for (const MutationView& mutation : batch.mutations)
+    progress_.has_deadlines |= has_deadline(mutation);
+  if (!*is_claimed) co_return false;
   const Status status = co_await add_mutations(transaction, batch.mutations, deadline_shift_);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   co_return true;
 }
 
 Task<> TenantWriter::commit_batch(WriteBatch batch, uint64_t batch_index) {
+  const size_t byte_count = batch.mutations.get_byte_size();
+  const Instant start_time = database_.get_runtime().get_time();
+  size_t attempt_count = 0;
   const Result<bool> is_written = co_await run_transaction(
-      database_, destinations_.at(batch.tenant),
-      [&](Transaction& transaction) { return add_batch(transaction, batch, batch_index); });
-  if (is_written.is_ok()) {
-    (*is_written ? progress_.written_bytes : progress_.skipped_bytes) +=
-        batch.mutations.get_byte_size();
+      database_, destinations_.at(batch.tenant), [&](Transaction& transaction) {
+        ++attempt_count;
+        return add_batch(transaction, batch, batch_index);
+      });
+  if (is_written.is_ok() && *is_written) {
+    progress_.written_bytes += byte_count;
+    window_.record_commit(byte_count, database_.get_runtime().get_time() - start_time,
+                          attempt_count > 1);
+  } else if (is_written.is_ok()) {
+    progress_.skipped_bytes += byte_count;
   } else if (status_.is_ok()) {
     status_ = is_written.has_error(ErrorCode::tenant_not_found) ? make_expired_lease_error()
                                                                 : is_written.get_error();
   }
-  in_flight_bytes_ -= batch.mutations.get_byte_size();
-  batch_ended_.notify_all();
+  window_.record_end(byte_count);
+  limits_changed_.notify_all();
 }
 
 }  // namespace cirrus::restore

@@ -4,8 +4,10 @@
 
 #include "backup/replay.h"
 #include "client/transaction.h"
+#include "restore/backup_backlog.h"
 #include "restore/mutation_buffer.h"
 #include "restore/restore_options.h"
+#include "restore/write_window.h"
 
 namespace cirrus::restore {
 
@@ -29,6 +31,7 @@ class TenantWriter final : public backup::ReplayTarget {
   Task<Status> finish_writes();
 
  private:
+  Task<> monitor_backup();
   Task<> flush_buffer();
   Task<> start_batch(WriteBatch batch);
   Task<> commit_batch(WriteBatch batch, uint64_t batch_index);
@@ -44,9 +47,11 @@ class TenantWriter final : public backup::ReplayTarget {
   RestoreProgress& progress_;
   uint64_t batch_count_ = 0;
   MutationBuffer buffer_;
-  size_t in_flight_bytes_ = 0;
-  Condition batch_ended_;
+  WriteWindow window_;
+  BackupBacklog backlog_;
+  Condition limits_changed_;
   Status status_;
+  TaskGroup monitor_;
   TaskGroup commits_;
 };
 

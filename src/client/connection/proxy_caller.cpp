@@ -107,6 +107,8 @@ Task<std::optional<ProxyCaller::Reservation>> ProxyCaller::reserve_memory(
   const std::optional<size_t> index = choose_instance();
   if (!index.has_value()) co_return std::nullopt;
   const rpc::Endpoint instance = get_instances()[*index];
+  // Concurrent requests all choose their instances before the first one is sent.
+  record_sent_bytes(request.byte_count);
   auto stream = transport_.open_stream({instance.address, kReservationService}, request);
   while (is_listed(instance.service)) {
     const Result<rpc::Empty> grant = co_await stream.read_next(options_.stall_timeout);

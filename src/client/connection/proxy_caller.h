@@ -48,7 +48,8 @@ class ProxyCaller {
     rpc::Stream<rpc::Empty> stream;
   };
 
-  // Chooses an instance and waits for memory on its node. Returns nothing if the instance fails.
+  // Chooses an instance, counts the request to it, and waits for memory on its node. Returns
+  // nothing if the instance fails.
   Task<std::optional<Reservation>> reserve_memory(rpc::ReserveMemoryRequest request);
 
   // Returns the index of the instance, or nothing if the view does not list it.

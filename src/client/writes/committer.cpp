@@ -93,7 +93,7 @@ Task<Result<CommitReply>> Committer::commit(CommitRequest& request, TenantShards
       co_await follower_.back_off(failure_count);
       continue;
     }
-    proxies_.record_sent_bytes(byte_count);
+    if (!is_large) proxies_.record_sent_bytes(byte_count);
     ++last_id_.sequence;
     request.id = last_id_;
     const Version after_version = observation_.version;

@@ -141,6 +141,7 @@ BackupProgress Manager::get_progress() const {
 }
 
 void Manager::add_windows(BackupProgress& progress) const {
+  progress.copied_version = context_.manifest->end_version;
   ChainState state = context_.compute_state();
   if (state.announced_first_pass.has_value()) shorten_windows(state, *state.announced_first_pass);
   const std::vector<Window> windows = list_restorable_windows(state);

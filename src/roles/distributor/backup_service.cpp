@@ -171,8 +171,11 @@ Task<Result<rpc::Empty>> BackupService::handle_purge_tenants(PurgeTenantsRequest
 
 Task<Result<BeginRestoreReply>> BackupService::handle_begin_restore(BeginRestoreRequest request) {
   const Result<rpc::Empty> result = co_await commit_edit([&](const Metadata& metadata) {
-    return plan_restore_begin(metadata, request, make_lease_context());
+    return request.split.has_value() ? plan_staging_split(metadata, request.restore, *request.split)
+                                     : plan_restore_begin(metadata, request, make_lease_context());
   });
+  if (request.split.has_value() && result.has_error(ErrorCode::unavailable))
+    co_return BeginRestoreReply{.is_split_pending = true};
   CIRRUS_CO_RETURN_IF_ERROR(result);
   BeginRestoreReply reply;
   for (const Bytes& name : request.names) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "protocol/backup_messages.h"
 #include "roles/distributor/evacuation_admission.h"
 #include "roles/distributor/evacuation_choice.h"
 #include "roles/distributor/shard_planner.h"
@@ -70,6 +71,7 @@ class MovePlanner {
       }
       if (team.is_evacuating || team.is_short_of_space) unload_team(team);
     }
+    spread_staging_shards();
     if (layout_.is_fully_measured) {
       balance(&Load::traffic, std::max(kTrafficTolerance * layout_.team_mean.traffic,
                                        2 * options_.min_busy_operations_per_second));
@@ -293,6 +295,51 @@ class MovePlanner {
     return merged;
   }
 
+  // Such a shard moves only in spread_staging_shards() or off an unloaded team, so that balancing
+  // does not reverse those moves.
+  bool awaits_restored_rows(const PlacedShard& shard) const {
+    return shard.is_staging &&
+           shard.stored_bytes < static_cast<double>(options_.min_split_bytes) / 2;
+  }
+
+  // Evens out the teams' counts of staging shards, so that a restore writes to many teams at once.
+  void spread_staging_shards() {
+    std::map<TeamId, size_t> counts;
+    for (const PlacedShard& shard : layout_.shards) {
+      if (shard.is_staging)
+        ++counts[shard.is_moving() ? shard.placement.destination : shard.placement.owner];
+    }
+    // The source takes all writes until the moves end, so those of one split start together.
+    const size_t max_move_count = options_.max_moves_per_team + StagingSplit::kMaxKeyCount;
+    const double max_weight = layout_.team_mean.weight + get_weight_tolerance();
+    for (const PlacedShard& shard : layout_.shards) {
+      if (!awaits_restored_rows(shard) || !shard.is_measured_and_idle()) continue;
+      const TeamLoad& source = teams_.at(shard.placement.owner);
+      // An evacuation may have started the shard's move in this round.
+      if (source.move_count >= max_move_count || source.nodes.empty() || source.is_rebuilding ||
+          std::ranges::count(source.idle_shards, &shard) == 0) {
+        continue;
+      }
+      const auto get_rank = [&](const TeamLoad& team) {
+        return std::pair(counts[team.id], team.load.weight);
+      };
+      TeamLoad* destination = nullptr;
+      for (auto& [id, team] : teams_) {
+        if (counts[id] + 1 >= counts[source.id] || team.load.weight > max_weight ||
+            (destination != nullptr && get_rank(team) >= get_rank(*destination))) {
+          continue;
+        }
+        if (can_move(source, team, static_cast<int64_t>(layout_.shard_limit.weight)))
+          destination = &team;
+      }
+      if (destination == nullptr) continue;
+      CIRRUS_PROBE("an empty shard of a restore moves to another team");
+      --counts[source.id];
+      ++counts[destination->id];
+      start_move(shard, *destination);
+    }
+  }
+
   void balance(double Load::* quantity, double tolerance) {
     std::vector<TeamLoad*> sources;
     sources.reserve(teams_.size());
@@ -374,6 +421,7 @@ class MovePlanner {
     const double min_gain = std::min(gap, layout_.shard_limit.*quantity) / 16;
     double best_score = 0;
     for (const PlacedShard* shard : source.idle_shards) {
+      if (awaits_restored_rows(*shard)) continue;
       if (!is_for_traffic && shard->load.traffic > traffic_headroom) continue;
       if (is_for_traffic && shard->stored_bytes > budget_.get_available_bytes(source.id)) continue;
       if (is_for_traffic && should_split_first(*shard, gap)) continue;
@@ -393,7 +441,7 @@ class MovePlanner {
       const PlacedShard& neighbor = layout_.shards[index - 1];
       const bool is_tiny = shard.load.weight < kTinyShardFraction * layout_.shard_limit.weight &&
                            shard.load.traffic < kTinyShardFraction * layout_.shard_limit.traffic;
-      if (!is_tiny || shard.is_moving() || neighbor.is_moving()) continue;
+      if (!is_tiny || shard.is_staging || shard.is_moving() || neighbor.is_moving()) continue;
       const TeamLoad& source = teams_.at(shard.placement.owner);
       TeamLoad& destination = teams_.at(neighbor.placement.owner);
       if (source.is_rebuilding) continue;

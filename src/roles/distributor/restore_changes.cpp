@@ -1,5 +1,7 @@
 #include "roles/distributor/restore_changes.h"
 
+#include <set>
+
 #include "roles/distributor/feed_changes.h"
 
 namespace cirrus::distributor {
@@ -74,6 +76,30 @@ Result<Changes> plan_restore_begin(const Metadata& metadata, const BeginRestoreR
     if (metadata.find_tenant_by_name(staging_name) != nullptr) continue;
     changes.emplace_back(
         PutTenant{{make_tenant_id(context.next_tenant_number++), std::move(staging_name)}});
+  }
+  return changes;
+}
+
+Result<Changes> plan_staging_split(const Metadata& metadata, RestoreId restore,
+                                   const StagingSplit& split) {
+  const TenantInfo* tenant = metadata.find_tenant(split.tenant);
+  if (tenant == nullptr || !tenant->name.starts_with(make_staging_name(restore, {})))
+    return make_expired_lease_error();
+  if (split.keys.size() > StagingSplit::kMaxKeyCount) {
+    return make_error(ErrorCode::invalid_argument, "the split has {} keys; the limit is {}",
+                      split.keys.size(), StagingSplit::kMaxKeyCount);
+  }
+  std::set<Bytes> boundaries{encode_big_endian(split.tenant), encode_big_endian(split.tenant + 1)};
+  for (const Bytes& key : split.keys) {
+    CIRRUS_RETURN_IF_ERROR(check_key(key));
+    if (key < kUserKeyEnd) boundaries.insert(make_absolute_key(split.tenant, key));
+  }
+  Changes changes;
+  for (const Bytes& boundary : boundaries) {
+    const auto shard = metadata.get_shards().find(boundary);
+    if (shard.begin == boundary) continue;
+    if (shard.value.destination != kNoTeam) return Error{ErrorCode::unavailable, {}};
+    changes.emplace_back(AssignShard{{boundary, Bytes(shard.end)}, shard.value});
   }
   return changes;
 }

@@ -22,6 +22,9 @@ Status check_restore_continues(const Metadata& metadata, RestoreId restore,
 
 Result<Changes> plan_restore_begin(const Metadata& metadata, const BeginRestoreRequest& request,
                                    LeaseContext context);
+// Fails with unavailable while the tenant's keys are in a move.
+Result<Changes> plan_staging_split(const Metadata& metadata, RestoreId restore,
+                                   const StagingSplit& split);
 Result<Changes> plan_restore_renewal(const Metadata& metadata, RestoreId restore,
                                      LeaseContext context);
 Result<Changes> plan_restore_publication(const Metadata& metadata,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/staging_tenant.h"
+
 namespace cirrus::distributor {
 namespace {
 
@@ -17,9 +19,16 @@ double get_prefix_fraction(const KeyRange& range) {
          0x1.0p-64;
 }
 
-Load to_load(const ShardLoad& measurement) {
+bool is_within_staging_tenant(const Metadata& metadata, const KeyRange& range) {
+  const TenantId id = get_tenant_of_key(range.begin);
+  if (range.end > encode_big_endian(id + 1)) return false;
+  const TenantInfo* tenant = metadata.find_tenant(id);
+  return tenant != nullptr && is_staging_name(tenant->name);
+}
+
+Load to_load(const ShardLoad& measurement, bool is_staging) {
   return {static_cast<double>(measurement.stored_bytes),
-          measurement.reads_per_second + measurement.writes_per_second};
+          is_staging ? 0 : measurement.reads_per_second + measurement.writes_per_second};
 }
 
 }  // namespace
@@ -40,11 +49,13 @@ ShardLayout::ShardLayout(const Metadata& metadata,
 
   // The total includes shards that have split since, so that a split does not lower the limits.
   Load total{.weight = key_space_weight};
-  for (const auto& [range, measurement] : measurements) total += to_load(measurement);
+  for (const auto& [range, measurement] : measurements)
+    total += to_load(measurement, is_within_staging_tenant(metadata, range));
 
   shards.reserve(metadata.get_shards().size());
   for (const auto entry : metadata.get_shards()) {
     PlacedShard& shard = shards.emplace_back(PlacedShard{entry.get_range(), entry.value});
+    shard.is_staging = is_within_staging_tenant(metadata, shard.range);
     shard.load.weight = key_space_weight * get_prefix_fraction(shard.range);
     if (const auto found = measurements.find(shard.range); found != measurements.end()) {
       const ShardLoad& measurement = found->second;
@@ -52,7 +63,7 @@ ShardLayout::ShardLayout(const Metadata& metadata,
       shard.stored_bytes = static_cast<double>(measurement.stored_bytes);
       shard.file_bytes =
           static_cast<int64_t>(std::ceil(shard.stored_bytes * measurement.file_ratio));
-      shard.load += to_load(measurement);
+      shard.load += to_load(measurement, shard.is_staging);
     } else {
       is_fully_measured = false;
     }

@@ -32,6 +32,9 @@ struct PlacedShard {
   // Both are 0 without a measurement. The second is the disk space, after compression.
   double stored_bytes = 0;
   int64_t file_bytes = 0;
+  // It lies within a staging tenant. A restore fills it once, so its traffic does not count, and it
+  // is not merged for being small.
+  bool is_staging = false;
 
   // Requires: `neighbor` is adjacent. `measurement` then covers only a part of `range`.
   void add_neighbor(const PlacedShard& neighbor);

@@ -52,7 +52,8 @@ void plan_merges(const ShardLayout& layout, Changes& changes) {
     size_t end = first;
     for (; end < shards.size(); ++end) {
       total += shards[end].load;
-      if (!shards[end].is_measured_and_idle() || shards[end].placement != shards[first].placement ||
+      if (!shards[end].is_measured_and_idle() || shards[end].is_staging ||
+          shards[end].placement != shards[first].placement ||
           total.weight > kMergeFraction * layout.shard_limit.weight ||
           total.traffic > kMergeFraction * layout.shard_limit.traffic) {
         break;

@@ -85,8 +85,10 @@ Task<Status> check_lock(Database& database, ModeledTenant& tenant, Random& rando
 RestoreOptions draw_restore_options(Random& random) {
   RestoreOptions options;
   options.transaction_bytes = size_t{1} << random.draw_between(8, 18);
-  options.max_in_flight_bytes = size_t{1} << random.draw_between(12, 20);
+  options.max_in_flight_bytes = size_t{1} << random.draw_between(16, 24);
   options.mutation_buffer_bytes = size_t{1} << random.draw_between(13, 22);
+  options.min_shard_bytes = options.transaction_bytes;
+  options.backup_backlog_bytes = options.transaction_bytes;
   return options;
 }
 

@@ -125,6 +125,9 @@ TEST_F(Restore, ARepeatedRestoreContinuesAndThePausedOneChangesNothingLater) {
 }
 
 TEST_F(Restore, ItOutlastsAnOutageOfTheStore) {
+  // The pass then has more objects than a restore reads ahead.
+  options.roles.backup->page_bytes = 64;
+  options.roles.backup->object_bytes = 64;
   start_cluster();
   start_backup();
   Process& process = cluster->get_world().add_process("restorer");

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/placement_policy.h"
+#include "roles/distributor/restore_changes.h"
 #include "roles/distributor/retention_planner.h"
 #include "roles/distributor/shard_planner.h"
 #include "roles/distributor/team_planner.h"
@@ -648,6 +649,36 @@ TEST_F(PlannerTest, AddedTeamsTakeTheirShareOfOneTenantAndShardsMergeAfterAClear
   run_rounds(100);
   EXPECT_LE(metadata.get_shards().size(), 20);
   expect_no_further_changes();
+}
+
+TEST_F(PlannerTest, SpreadsTheShardsOfAStagingTenantOnceAndMergesThemAfterItsPublication) {
+  add_nodes(15);
+  run_rounds(60);
+  const size_t initial_shard_count = metadata.get_shards().size();
+  apply({PutTenant{{tenant, make_staging_name(1, "shop")}}});
+  StagingSplit split{tenant};
+  for (uint64_t index = 1; index < 60; ++index) split.keys.push_back(encode_big_endian(index));
+  EXPECT_TRUE(plan_staging_split(metadata, 2, split).has_error(ErrorCode::tenant_not_found));
+  apply(*plan_staging_split(metadata, 1, split));
+  EXPECT_TRUE(plan_staging_split(metadata, 1, split)->empty());
+  can_finish_moves = false;
+  run_rounds(1);
+  EXPECT_TRUE(plan_staging_split(metadata, 1, {tenant, {get_key_after(split.keys[0])}})
+                  .has_error(ErrorCode::unavailable));
+  can_finish_moves = true;
+  run_rounds(10);
+  expect_no_further_changes();
+
+  // A restore's traffic moves no shard.
+  for (uint64_t index = 0; index < 60; ++index)
+    rows[make_absolute_key(tenant, encode_big_endian(index))] = {kMebibyte, index < 3 ? 1e5 : 0};
+  expect_no_further_changes();
+  EXPECT_LT(get_imbalance(&ShardLoad::stored_bytes), 1.01);
+
+  rows.clear();
+  apply({PutTenant{{tenant, "shop"}}});
+  run_rounds(100);
+  EXPECT_LE(metadata.get_shards().size(), initial_shard_count + 2);
 }
 
 TEST_F(PlannerTest, SpreadsTheTrafficOfASmallBusyTenant) {
