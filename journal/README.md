@@ -31,6 +31,7 @@ Each file records one design decision: the problem, the options with their measu
 
 - [One credit for each tenant](admission-credits.md)
 - [The processes that a commit waits for](commit-fan-out.md)
+- [Batches on common ticks](batch-ticks.md)
 - [The hops of a commit](commit-hops.md)
 - [Routing at the grant, and one stream per proxy](commit-pipeline.md)
 - [Commits above a storage quota](commits-above-a-storage-quota.md)
