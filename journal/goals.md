@@ -7,7 +7,6 @@ The README's known issues list every open bug with its test, and [the leads](ope
 
 | Bug | State |
 |---|---|
-| If all log disks return to old snapshots, a member as old as they are ends its team's wait (`old_member_ends_team_wait`). | Open, and not shown to be unfixable; it takes more than two failures. Waiting for a majority was not tried, because it would stop the cluster after a power loss with two absent members. |
 | A node from an older snapshot than the others can overwrite a client's `.incarnation` file. | The case of equal snapshots is fixed. |
 | A truncated backup object stays listed until the audit reads it, which can take days. | A missing one is found by the next listing: an hour at 40 TB, by arithmetic. |
 | A stop is approved as for three zones if a new controller has forgotten the dead fourth. | Not tried; it needs a stored field. |
@@ -17,7 +16,7 @@ The README's known issues list every open bug with its test, and [the leads](ope
 No fix exists for these, by argument:
 
 - [A power loss that destroys all logs](bugs/bug-without-logs-loses-seconds.md) loses the commits that are on no other disk. The plan states the true bound.
-- [Four limits of detecting a lost history](limits-of-lost-history.md), and [two of revocations](revocation-limits.md). The nodes' disks [hold the S3 secret](bugs/bug-backup-secrets-are-readable.md), with mode 0600.
+- [Five limits of detecting a lost history](limits-of-lost-history.md), and [two of revocations](revocation-limits.md). The nodes' disks [hold the S3 secret](bugs/bug-backup-secrets-are-readable.md), with mode 0600.
 - A wrong wall clock counts as an outage if [every coordinator reboots](cluster-clock.md) during it.
 - A marker value of 0.3.0 in an engine that 0.4.0 has opened [looks like a header](bugs/bug-upgrade-alters-deadline-marker-values.md).
 - An export of 0.4.0 has no completion marker. An unmarked copy of the disks looks like the original if that is silent. An empty mount point looks like an empty store at the first `backup start`.

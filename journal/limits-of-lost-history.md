@@ -1,6 +1,6 @@
 # Losses that no protocol can prevent
 
-Four limits of `docs/guarantees.md` were suspected to be bugs. For each, a model looked for a fix and found two executions that the deciding process cannot tell apart, one of which
+Five limits of `docs/guarantees.md` were suspected to be bugs. For each, a model looked for a fix and found two executions that the deciding process cannot tell apart, one of which
 another promise requires it to serve. These are arguments, not measurements.
 
 ## A resumed log whose witness held no transaction role
@@ -16,6 +16,22 @@ W can differ only if it hears of V + 1 before the acknowledgment. That makes it 
 execution, which is beyond the two tolerated failures. Storage nodes and metadata followers already close the gap a little later, and B and C keep V + 1 if they return.
 
 The other half of that suspicion had a fix. A witnessed version was volatile for 500 ms, and [now is for one round trip and one sync](bugs/bug-fork-evidence-is-forgotten.md).
+
+## Old logs and absent members
+
+All nodes restart, except for a set S of members of one team. Every running disk ends at version V.
+
+| Execution | Required |
+|---|---|
+| The power fails at V, and destroys the machines of S. | Serve: nothing is lost. |
+| The logs are copied at V, and the team's other members stop. S persists V + 1. The power fails, and the logs return to their copies. | Wait for S |
+
+The running disks are the same in both, so whichever S a recovery tolerates, it loses V + 1 in the second execution. A member whose version reaches the logs' end proves nothing, because that holds in both.
+Safety thus decides for two absent members, where one stopped machine beside the old logs was enough for the loss. The cluster then waits, and `recover` loses nothing in the first execution.
+
+One absent member is still tolerated. The loss then needs three old logs, two members that stop within 2 s of the logs' copies or later without persisting a later version, or are restored with them, and an absent third.
+Waiting for it too would close this case. But then any dead storage node would make a power loss end in `recover`, which begins an incarnation, ends the backup's window and invalidates every feed position.
+With 300 storage nodes that is the usual power loss. It is a choice between two promises, and the second condition of `check_members` in `team_wait.cpp` makes it.
 
 ## A new client and the 0.6 s
 

@@ -10,4 +10,4 @@
 - **Failed try:** then counting every member without damage. A second model ended the wait with one that lacked its `storage` directory, or its role.
 - **Tests:** `AbsentTeam.*` and `RestartedLogs.AbsentTeamBlocksTheRecoveryUntilAMemberReturns`. The latter replaces a test that required the timeout.
 - **Cost:** if a whole team is down when all logs of a group restart, all tenants wait for a member or an operator. Before, the other teams served after 30 s.
-- **Limit:** one member suffices. If its disk is as old as the logs, and its teammates are absent, nothing shows the later commits. Waiting for all members would stop the cluster for each dead node.
+- **Later:** one member sufficed, which was [a bug of its own](bug-old-member-ends-team-wait.md).

@@ -188,7 +188,8 @@ void run_advised_command(SimulatedCluster& cluster) {
   // No recovery reaches the logs without a majority of the coordinators.
   if (is_advised("cirruskv force-coordinators") && find_lost_disks(cluster).has_coordinator) {
     log_result("force-coordinators", force_running_coordinators(cluster));
-  } else if (is_advised("cirruskv recover") && find_lost_disks(cluster).has_log) {
+  } else if (is_advised("cirruskv recover") &&
+             (find_lost_disks(cluster).has_log || is_advised("resume without them"))) {
     log_result("recover", run_recover_with_listed_ids(cluster));
   }
 }

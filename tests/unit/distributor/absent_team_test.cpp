@@ -53,8 +53,108 @@ class AbsentTeam : public ForcedRecovery {
     run_for(60s);
   }
 
+  // The last `old_count` members stop `delay` before the snapshots of the logs, and their teammates
+  // store a later commit. Only the old members return with the old logs.
+  void restart_with_old_members(size_t old_count, Duration delay, bool is_isolated = false) {
+    start_cluster(3);
+    members = list_members();
+    const ProcessList logs = cluster->find_roles(RoleKind::log);
+    const ProcessList old_members(members.end() - static_cast<ptrdiff_t>(old_count), members.end());
+    SimulatedNetwork& network = cluster->get_world().get_network();
+    if (is_isolated) network.isolate(old_members);
+    for (Process* node : is_isolated ? ProcessList() : old_members) node->lose_power();
+    run_for(delay);
+    take_snapshots(logs);
+    ASSERT_EQ(describe(cluster->set_value("key", "new")), "ok");
+    run_for(kPersistenceDelay);
+    for (Process* node : cluster->get_nodes()) {
+      if (!is_isolated || std::ranges::count(old_members, node) == 0) node->lose_power();
+    }
+    replace_disks(logs);
+    for (Process* node : cluster->get_nodes()) {
+      if (std::ranges::count(members, node) == 0) node->restart();
+    }
+    network.heal();
+    for (Process* node : is_isolated ? ProcessList() : old_members) node->restart();
+    run_for(60s);
+  }
+
+  void expect_commit_after_return() {
+    expect_advice();
+    start_members();
+    ASSERT_EQ(describe(run_recover()), "ok");
+    accept_losses();
+    EXPECT_EQ(read_values().at("default"), "new");
+  }
+
   ProcessList members;
 };
+
+TEST_F(AbsentTeam, MemberThatStoppedAtTheSnapshotsDoesNotEndTheWait) {
+  restart_with_old_members(1, 0s);
+  expect_commit_after_return();
+}
+
+TEST_F(AbsentTeam, IsolatedMemberDoesNotEndTheWait) {
+  restart_with_old_members(1, 0s, /*is_isolated=*/true);
+  expect_commit_after_return();
+}
+
+TEST_F(AbsentTeam, MajorityThatTheLogsShowAbsentDoesNotEndTheWait) {
+  restart_with_old_members(2, 10s);
+  expect_commit_after_return();
+}
+
+TEST_F(AbsentTeam, PowerLossWithOneAbsentMemberNeedsNoOperator) {
+  start_cluster(3);
+  members = list_members();
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  for (Process* node : cluster->get_nodes()) {
+    if (node != members[0]) node->restart();
+  }
+  run_for(10s);
+  EXPECT_EQ(read_values(), make_values("old"));
+}
+
+TEST_F(AbsentTeam, RecoverAfterAPowerLossWithTwoAbsentMembersLosesNothing) {
+  start_cluster(3);
+  members = list_members();
+  write_values("new");
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  for (Process* node : cluster->get_nodes()) {
+    if (node != members[0] && node != members[1]) node->restart();
+  }
+  run_for(10s);
+  expect_advice();
+  ASSERT_EQ(describe(run_recover()), "ok");
+  EXPECT_EQ(read_values(), make_values("new"));
+  start_members();
+  expect_full_service();
+}
+
+// The snapshots of the log nodes then include two members.
+TEST_F(AbsentTeam, MembersOnTheOldDisksOfLogsDoNotEndTheWait) {
+  ClusterOptions options;
+  options.machines.assign(5, {kStatelessOnly});
+  options.machines.push_back({kStorageOnly});
+  options.machines.push_back({kLogOnly});
+  options.machines.resize(9, {{.stateless = false, .log = true, .storage = true}});
+  cluster.emplace(1, options);
+  ASSERT_EQ(describe(cluster->wait_until_fully_replicated(60s)), "ok");
+  run_for(kPersistenceDelay);
+  members = {cluster->get_machines()[5].nodes.front()};
+  const ProcessList logs = cluster->find_roles(RoleKind::log);
+  take_snapshots(logs);
+  ASSERT_EQ(describe(cluster->set_value("key", "new")), "ok");
+  run_for(kPersistenceDelay);
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  replace_disks(logs);
+  for (Process* node : cluster->get_nodes()) {
+    if (node != members[0]) node->restart();
+  }
+  run_for(60s);
+  expect_commit_after_return();
+}
 
 TEST_F(AbsentTeam, OldLogsWaitAndThePlanThenKeepsTheCommitOfTheTeam) {
   restart_without_team(/*are_logs_old=*/true);

@@ -20,29 +20,51 @@ bool can_report_version(const NodeReport& report, TeamId team) {
          (copy && copy->team == team && !copy->is_damaged && copy->committed_version > 0);
 }
 
-// Returns ok if a ready member of `team` has reported its version, or no further one can, as if all
-// members of a new team run without a copy.
-Status check_members(const Team& team, const NodeRegistry& registry) {
+bool has_log(const Generation& generation, NodeId node) {
+  return std::ranges::any_of(generation.log_groups, [&](const LogGroup& group) {
+    return std::ranges::any_of(group.replicas,
+                               [&](const RoleInstance& log) { return log.node.id == node; });
+  });
+}
+
+// Returns ok if no further ready member of `team` can report a version, or if the witnesses make
+// the absent ones dispensable. A witness has reported its version, and followed the logs at their
+// end. At least half of the members must be witnesses, and one must not have restarted with a log,
+// whose old disk it may share. With `force-coordinators`, the operator has given up the absent
+// nodes, so any one report suffices.
+Status check_members(const Team& team, const NodeRegistry& registry, const ClusterState& state) {
+  const Lineage& lineage = state.history.lineage;
+  const bool is_forced = lineage.is_pending() &&
+                         lineage.incarnations.back().cause == IncarnationCause::forced_coordinators;
   std::vector<std::string> addresses;
   const NodeReport* opening_member = nullptr;
+  size_t ready_count = 0;
+  size_t witness_count = 0;
+  bool has_independent_witness = false;
   for (const TeamMember& member : team.members) {
     if (!member.is_ready) continue;
+    ++ready_count;
     const NodeRecord* record = registry.find_node(member.node.id);
     if (record == nullptr || (!registry.is_alive(*record) && !registry.is_relayed(*record))) {
       addresses.push_back(member.node.address.to_string());
     } else if (is_opening_storage(record->report)) {
       opening_member = &record->report;
     } else if (can_report_version(record->report, team.id)) {
-      return {};
+      if (is_forced) return {};
+      if (member.is_released() || member.absence_start_seconds.has_value()) continue;
+      ++witness_count;
+      has_independent_witness |= record->report.has_seen_running_generation ||
+                                 !has_log(state.generations.back(), member.node.id);
     }
   }
   if (addresses.empty() && opening_member == nullptr) return {};
+  if (has_independent_witness && 2 * witness_count >= ready_count) return {};
   return make_error(
       ErrorCode::unavailable, "a member of team {}, because all logs of a group have restarted: {}",
       team.id,
       opening_member != nullptr
           ? describe_opening_wait(opening_member->node.address)
-          : fmt::format("start one of {} with its copy, or resume the other teams with `{}`",
+          : fmt::format("start one of {} with its copy, or resume without them with `{}`",
                         fmt::join(addresses, ", "), kRecoverCommand));
 }
 
@@ -82,7 +104,7 @@ Status TeamWait::check_registrations() const {
   }
   const Metadata& metadata = follower_.get_metadata();
   for (const auto& [id, team] : metadata.get_teams()) {
-    Status status = check_members(team, context_.registry);
+    Status status = check_members(team, context_.registry, context_.store.get_state());
     if (!status.is_ok() && !find_swapped_sources(metadata).contains(id)) return status;
   }
   return {};

@@ -5,7 +5,7 @@
 
 namespace cirrus::controller {
 
-// The wait for one member of each storage team. If every log of a group has an old disk, only a
+// The wait for the members of each storage team. If every log of a group has an old disk, only a
 // storage node can know that later versions are committed. The wait has no timeout, because only an
 // operator may accept the loss of those versions.
 class TeamWait {
