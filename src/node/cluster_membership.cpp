@@ -133,15 +133,15 @@ void ClusterMembership::update_cluster_file(const Membership& membership) {
 }
 
 // Clients may share the file. After a restore without marks it names an incarnation that the
-// cluster lacks, and only an operator's command, which changes the lineage, may replace that.
-void ClusterMembership::record_incarnation(const Lineage& lineage, bool has_lineage_changed) {
+// cluster lacks, and only an operator's command after that restore may replace it.
+void ClusterMembership::record_incarnation(const Lineage& lineage, bool is_command_new) {
   const ClusterIncarnation incarnation{identity_.instance_id, lineage.get_id()};
   ClusterIncarnation& recorded = cluster_file_.incarnation;
   if (lineage.is_pending() || recorded == incarnation) return;
   const bool is_recorded_later = recorded.instance_id == incarnation.instance_id &&
                                  recorded.incarnation_id != 0 && !recorded.is_pending &&
                                  !lineage.contains(recorded.incarnation_id);
-  if (is_recorded_later && !has_lineage_changed) return;
+  if (is_recorded_later && !is_command_new) return;
   recorded = incarnation;
   if (options_.on_cluster_file_change) options_.on_cluster_file_change(cluster_file_);
 }
@@ -268,7 +268,11 @@ void ClusterMembership::apply_view(const ClusterView& view) {
   }
   const Lineage& lineage = identity_.published_value->state.history.lineage;
   context_.transport.bind_to_restore(lineage.get_restore_id());
-  record_incarnation(lineage, previous_lineage.has_value() && *previous_lineage != lineage);
+  // The first view may instead follow a command that only the snapshots of other nodes include.
+  // A pending lineage on this disk is the mark of a restore.
+  const bool had_view = std::exchange(has_applied_view_, true);
+  record_incarnation(lineage, previous_lineage.has_value() && *previous_lineage != lineage &&
+                                  (had_view || previous_lineage->is_pending()));
   const ClusterConfiguration& configuration = view.state.configuration;
   identity_.is_retired = configuration.is_retired(identity_.node_id) ||
                          (identity_.is_retired && configuration.is_drained(identity_.node_id));

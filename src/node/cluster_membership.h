@@ -40,7 +40,7 @@ class ClusterMembership {
   Task<> join_instance(uint64_t instance_id);
   Status check_cluster() const;
   void update_cluster_file(const Membership& membership);
-  void record_incarnation(const Lineage& lineage, bool has_lineage_changed);
+  void record_incarnation(const Lineage& lineage, bool is_command_new);
   void report_missing_controller();
   Task<> search_for_coordinators();
   Task<> add_stored_contacts();
@@ -55,6 +55,7 @@ class ClusterMembership {
   const NodeOptions& options_;
   NodeIdentity identity_;
   std::optional<HistoryEvidence> stored_evidence_ = identity_.history_evidence;
+  bool has_applied_view_ = false;  // Since the start of this process.
   Elector& elector_;
   Coordinator& coordinator_;
   RevocationList& revocations_;

@@ -51,6 +51,21 @@ TEST_F(ClientWithClusterFile, RestoredNodeKeepsTheLaterIncarnationUntilACommand)
   EXPECT_EQ(node_file.incarnation.incarnation_id, get_incarnation_id(*coordinators.front()));
 }
 
+TEST_F(ClientWithClusterFile, NodeFromAnOlderSnapshotKeepsTheLaterIncarnation) {
+  Process& old_node = *get_nodes_at(3).front();
+  for (const ProcessList& nodes : {ProcessList{&old_node}, get_other_nodes({&old_node})}) {
+    take_snapshots(nodes);
+    ASSERT_TRUE(force_change(coordinators).is_ok());
+    get_world().run_for(10s);
+  }
+  const ClusterFile& node_file = cluster->get_node_cluster_file(old_node);
+  const ClusterIncarnation later = node_file.incarnation;
+  restore_snapshots();
+  ASSERT_NE(get_incarnation_id(old_node), later.incarnation_id);
+  ASSERT_EQ(get_incarnation_id(old_node), get_incarnation_id(*coordinators.front()));
+  EXPECT_EQ(node_file.incarnation, later);
+}
+
 using OutdatedClientView = ClusterFixture;
 
 // The coordinators change between a client's receipt of a view and its check of that view.
