@@ -9,7 +9,6 @@ The README's known issues list every open bug with its test, and [the leads](ope
 |---|---|
 | A truncated backup object stays listed until the audit reads it, which can take days. | A missing one is found by the next listing: an hour at 40 TB, by arithmetic. |
 | A stop is approved as for three zones if a new controller has forgotten the dead fourth. | Not tried; it needs a stored field. |
-| An unmarked copy with lower versions may pass its feed positions. | From reading; not reproduced. |
 | The fixture `RestoreWithWitness` once lost a commit. | Not reproduced in 40 seeds. |
 
 No fix exists for these, by argument:

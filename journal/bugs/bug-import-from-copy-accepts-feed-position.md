@@ -5,5 +5,7 @@
 - **Cause:** Only another instance id caused the gap of versions, and a copy of the disks has the same one.
 - **Fix:** Another incarnation causes it too, and so does a restored version above the cluster's.
 - **Test:** `FeedAfterRestore.APositionOfTheSourceFailsInACopyOfItsCluster`.
-- **Cost:** The restore of a tenant with feeds from an earlier incarnation raises the version, with one recovery. A copy without a mark whose versions are below the cluster's is not recognized.
-- **Open, not reproduced:** With copied disks, each restart advanced the version by a random 2^40 or more, and the copy's position failed with 10502 in the one run that reached the read. A copy that continues without such a restart was not tried.
+- **Second cause:** An unmarked copy with lower versions has the cluster's instance id and incarnation, and a version that it has passed. A run with copied disks missed this, because each restart
+  advances the version by 2^40 or more. Two simulated clusters with one seed show it: `FeedAfterRestore.APositionOfACopyWithLowerVersionsFails`.
+- **Second fix:** No content of an export tells the copy from the original, because the export may even precede the copy. So every source causes the gap, except the store of the cluster's running backup.
+- **Cost:** The import of a tenant with feeds raises the version, with one recovery. So does its restore from a stopped backup or an earlier incarnation. Clones do not.

@@ -107,10 +107,14 @@ Task<Result<restore::TenantSource>> make_source(const backup::Repository& reposi
       }};
   if (!request.tenant_name.has_value())
     source.replacement = {.default_quota = catalog->default_quota};
-  // A copy of this cluster's disks has its instance id, but another history.
   const bool is_other_instance = repository.get_identity().owner.instance_id != cluster.instance_id;
+  // A copy of this cluster's disks has its instance id, and without a mark its incarnation too, so
+  // only the store of the running backup is known to hold this history.
+  const bool is_own_backup =
+      cluster.configuration.has_value() &&
+      cluster.configuration->destination.store_id == repository.get_identity().store_id;
   source.is_from_other_cluster =
-      is_other_instance ||
+      is_other_instance || !is_own_backup ||
       (cluster.lineage.has_value() && cluster.lineage->get_id() != plan->incarnation);
   // Two clusters share only the time of the wall clocks. A later step can undo an accepted one, so
   // only the offsets that make a deadline late count.

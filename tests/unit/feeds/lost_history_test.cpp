@@ -126,6 +126,28 @@ TEST_F(FeedAfterRestore, APositionOfTheSourceFailsInACopyOfItsCluster) {
   EXPECT_EQ(read_lines(target, "import", "config", lost_position), trimmed_);
 }
 
+TEST_F(FeedAfterRestore, APositionOfACopyWithLowerVersionsFails) {
+  const backup::StoreAccess store{{"file:///export"}};
+  ASSERT_EQ(run_to_outcome(export_tenant(database_, "default", store, progress_)), "ok");
+  const Version export_version = set_key("outside", "");
+  world_.run_for(90s);
+  const Bytes lost_position = make_begin_after(set_key("c/a", "lost"));
+  // The same seed gives the same instance id and incarnation.
+  SimulatedCluster target(1);
+  target.get_world().run_for(60s);
+  target.get_world().get_object_store("file:///export")->get_objects() =
+      world_.get_object_store("file:///export")->get_objects();
+  Database& database = target.get_database();
+  const BackupStatus status = *target.run(BackupClient(database).get_status());
+  ASSERT_EQ(status.lineage, cluster_.run(BackupClient(database_).get_status())->lineage);
+  ASSERT_GT(status.committed_version, export_version);
+  ASSERT_EQ(describe(target.run(import_tenant(database, store, "import", {}, progress_))), "ok");
+  ASSERT_EQ(describe(target.run(write_key(database, "import", "c/b", "skipped"))), "ok");
+  target.get_world().run_for(60s);
+  ASSERT_EQ(describe(target.run(write_key(database, "import", "c/b", "new"))), "ok");
+  EXPECT_EQ(read_lines(target, "import", "config", lost_position), trimmed_);
+}
+
 TEST_F(FeedAfterRestore, APositionThatOldDisksHaveSkippedFails) {
   const auto [kept_begin, lost_begin] = roll_back_disks(0);
   ASSERT_LT(lost_begin, read_head());
