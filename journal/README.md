@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their measu
 - [One state for a storage replica](replica-lifecycle.md)
 - [RocksDB's write path, compaction and reads](rocksdb-write-path.md)
 - [The row cache of a node whose data is on disk](row-cache.md)
+- [Admission by reuse distance](scan-resistance.md)
 - [Pacing background work, and staying within memory](storage-pacing-and-memory.md)
 - [One write-back table is the version window and the cache](storage-row-table.md)
 - [Shard moves copy pages through the version window](storage-shard-moves.md)

@@ -49,9 +49,7 @@ The pauses of the scan did not end that. Which resource the sweeps lack was not 
 
 After a rolling upgrade of a cluster of 0.4.0, none of 5,000 older keys remained 2 s after their deadline.
 
-## Open
-
-`renewed_entries_delay_expiry`: a queue is consumed in order, so a million outdated entries with one time delay the next due key of their tenant by 7 s (34 s before). Examining entries ahead of their time would hide that; it was not tried.
+[A later fix](bug-bulk-load-delays-expiry.md) found the cause of those, and that of `renewed_entries_delay_expiry`.
 
 ## Costs
 

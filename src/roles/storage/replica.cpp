@@ -8,7 +8,7 @@ namespace cirrus::storage {
 Replica::Replica(const RoleContext& context, const StorageOptions& options,
                  const StoredReplica& stored, FormerCopyService& former_copies)
     : state_(context, options, stored),
-      persister_(state_, scrubber_, stored),
+      persister_(state_, reader_, scrubber_, stored),
       tasks_(context.runtime.get_scheduler()),
       service_(std::in_place, context.transport, context.node.id) {
   read_service_.add_handlers(*service_);

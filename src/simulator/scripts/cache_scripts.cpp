@@ -214,8 +214,13 @@ bool has_small_batches(const ClusterOptions& options) {
   return options.roles.storage->memory_bytes <= kMebibyte && has_short_read_window(options);
 }
 
-Task<Status> clear_rows(Transaction& transaction, size_t row_count) {
-  transaction.clear_range(ScriptClient::make_row_key(0), ScriptClient::make_row_key(row_count));
+Task<Status> clear_rows(Transaction& transaction, size_t row_count, bool has_point_clears) {
+  if (has_point_clears) {
+    for (size_t index = 0; index < row_count; ++index)
+      transaction.clear(ScriptClient::make_row_key(index));
+  } else {
+    transaction.clear_range(ScriptClient::make_row_key(0), ScriptClient::make_row_key(row_count));
+  }
   transaction.set(ScriptClient::make_row_key(0), "new");
   co_return Status();
 }
@@ -239,8 +244,10 @@ bool clear_behind_blocked_batch(FaultContext& context, Violations& violations) {
     device.is_capacity_hidden = false;
   });
   static_cast<void>(client.write_rows(row_count, row_count / 2, value));
-  const Status status = client.run_with_retries(
-      [row_count](Transaction& transaction) { return clear_rows(transaction, row_count); });
+  const bool has_point_clears = context.random.draw_boolean();
+  const Status status = client.run_with_retries([=](Transaction& transaction) {
+    return clear_rows(transaction, row_count, has_point_clears);
+  });
   context.world.run_for(8s);
   const auto rows = client.run_with_retries([row_count](Transaction& transaction) {
     return transaction.get_range(

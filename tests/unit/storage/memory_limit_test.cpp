@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/feed_rows.h"
 #include "roles/storage/memory_budget.h"
 #include "roles/storage/rows/row_table.h"
@@ -353,23 +355,75 @@ TEST_F(StorageMemory, ClearOfAFeedEndsTheWaitOfABatchForSpace) {
   EXPECT_EQ(get(0, make_key(0)), value);
 }
 
-// The parameter is the time from the reopening to a power loss, in units of 200 microseconds.
-class EarlyClear : public BlockedBatchMemory, public testing::WithParamInterface<int> {};
+// Each clear has a version of its own, and one row among them stays.
+TEST_F(BlockedBatchMemory, PointClearsEndTheWaitOfABatchForSpace) {
+  constexpr size_t kKeptIndex = 40;
+  Version version = 0;
+  for (size_t index = 0; index < kPersistedKeyCount; ++index) {
+    if (index != kKeptIndex) version = write(MutationType::clear, make_key(index), "");
+    world_.run_for(10ms);
+  }
+  world_.run_for(4 * kPersistenceDelay);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, version);
+  EXPECT_EQ(get(0, make_key(kKeptIndex)).size(), 20'000);
+  EXPECT_EQ(scan(0), scan(1));
+  EXPECT_EQ(get_metric(0, "fetched_bytes_total"), 0);
+}
+
+using BlockedBatchKnownIssue = BlockedBatchMemory;
+
+TEST_F(BlockedBatchKnownIssue, ScatteredPointClearsFreeNoSpace) {
+  Version version = 0;
+  for (size_t index = 0; index < kPersistedKeyCount; index += 2) {
+    version = write(MutationType::clear, make_key(index), "");
+  }
+  world_.run_for(4 * kPersistenceDelay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(nodes_[0].role->get_progress().durable_version, version),
+                          "durable_version");
+}
+
+// The operations would leave a row if the replay applied them to the deleted value.
+TEST_F(BlockedBatchMemory, RangeThatPointClearsEmptyIsCompleteOnlyAfterTheirVersion) {
+  const Bytes counter = make_absolute_key(tenant_, make_key(50) + "/counter");
+  log_.append_mutations({{{MutationType::set, counter, "\x04"}}});
+  std::vector<Bytes> keys(kPersistedKeyCount);
+  std::vector<MutationView> mutations;
+  for (size_t index = 0; index < kPersistedKeyCount; ++index) {
+    keys[index] = make_absolute_key(tenant_, make_key(index));
+    mutations.push_back({MutationType::clear, keys[index], {}});
+  }
+  mutations.push_back({MutationType::add, counter, "\x01"});
+  mutations.push_back({MutationType::compare_and_clear, counter, "\x05"});
+  const Version version = log_.append_mutations(mutations);
+  world_.run_for(4 * kPersistenceDelay);
+  EXPECT_GE(nodes_[0].role->get_progress().durable_version, version);
+  EXPECT_EQ(scan(0), scan(1));
+}
+
+// The parameters are the time from the reopening to a power loss, in units of 200 microseconds, and
+// whether each row has a clear of its own.
+class EarlyClear : public BlockedBatchMemory,
+                   public testing::WithParamInterface<std::tuple<int, bool>> {};
 
 TEST_P(EarlyClear, KeepsLaterMutationsAndServesNoEarlierVersion) {
+  const auto [delay, has_point_clears] = GetParam();
   bool has_reopened = false;
   world_.get_trace().add_observer([&](const simulator::TraceEvent& event) {
     has_reopened |= event.name == "storage_engine_stopped";
   });
   write(MutationType::append_if_fits, make_key(1), "before");
   const Version earlier_version = set(make_key(2), "before");
-  write(MutationType::clear_range, make_key(1), make_key(kPersistedKeyCount));
+  if (has_point_clears) {
+    mutate_keys(MutationType::clear, 1, kPersistedKeyCount - 1, "");
+  } else {
+    write(MutationType::clear_range, make_key(1), make_key(kPersistedKeyCount));
+  }
   write(MutationType::append_if_fits, make_key(1), "after");
   const Version last_version = set(make_key(3), "after");
   ASSERT_TRUE(world_.run_until([&] { return has_reopened; }, 30s));
   // The replay ends before the clear.
   log_.pause_stream(kTeam, earlier_version);
-  world_.run_for(GetParam() * GetParam() * 200us);
+  world_.run_for(delay * delay * 200us);
   nodes_[0].process->lose_power();
   restart_node(0);
   world_.run_for(kPersistenceDelay);
@@ -389,7 +443,8 @@ TEST_P(EarlyClear, KeepsLaterMutationsAndServesNoEarlierVersion) {
   EXPECT_EQ(get_metric(0, "fetched_bytes_total"), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(PowerLosses, EarlyClear, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(PowerLosses, EarlyClear,
+                         testing::Combine(testing::Range(0, 12), testing::Bool()));
 
 }  // namespace
 }  // namespace cirrus::storage

@@ -24,8 +24,10 @@ constexpr size_t kMaxSampledRowCount = 256;
 
 }  // namespace
 
-Persister::Persister(ReplicaState& state, const Scrubber& scrubber, const StoredReplica& stored)
+Persister::Persister(ReplicaState& state, RowReader& reader, const Scrubber& scrubber,
+                     const StoredReplica& stored)
     : state_(state),
+      reader_(reader),
       scrubber_(scrubber),
       stored_bytes_(stored.stored_bytes),
       file_bytes_(stored.file_bytes) {
@@ -182,7 +184,7 @@ Task<Result<Persister::WrittenBatch>> Persister::write_to_engine(Batch first_bat
     const Version version = std::min(max_version, state_.versions.get_oldest_held());
     if (version <= state_.rows.get_oldest_version() || !is_mostly_cleared(batch->rows, version)) {
       if (!waiter.is_blocked()) continue;
-      if (!lookahead.has_value()) lookahead.emplace(state_);
+      if (!lookahead.has_value()) lookahead.emplace(state_, reader_);
       const Status status = co_await lookahead->store_cleared_ranges(
           state_.memory.is_persistence_behind() ? kNever : max_version);
       CIRRUS_CO_RETURN_IF_ERROR(status);

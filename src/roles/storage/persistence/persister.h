@@ -1,7 +1,7 @@
 #pragma once
 
 #include "roles/storage/persistence/scrubber.h"
-#include "roles/storage/replica_state.h"
+#include "roles/storage/reads/row_reader.h"
 
 namespace cirrus::storage {
 
@@ -9,7 +9,8 @@ namespace cirrus::storage {
 // large batches, at a pace that follows the free memory.
 class Persister {
  public:
-  Persister(ReplicaState& state, const Scrubber& scrubber, const StoredReplica& stored);
+  Persister(ReplicaState& state, RowReader& reader, const Scrubber& scrubber,
+            const StoredReplica& stored);
 
   // Returns after it has reported a failure to the state.
   Task<> persist_batches();
@@ -54,6 +55,7 @@ class Persister {
   uint64_t choose_write_rate() const;
 
   ReplicaState& state_;
+  RowReader& reader_;
   const Scrubber& scrubber_;
   uint64_t stored_bytes_;
   uint64_t file_bytes_;

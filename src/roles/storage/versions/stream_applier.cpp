@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "cluster/disaster_recovery/quarantine.h"
 #include "cluster/disaster_recovery/returned_logs.h"
+#include "roles/storage/persistence/early_clear.h"
 #include "roles/storage/transfer/copy_confirmation.h"
 #include "roles/storage/transfer/stream_spool.h"
 #include "runtime/combinators.h"
@@ -237,6 +238,9 @@ Task<> StreamApplier::apply_batch(const CursorBatch& batch) {
     is_replaying_ = entry.version + kMaxTrafficAge < batch.batch.known_committed_version;
     co_await apply_mutations(entry.payload, entry.version);
     if (state_.termination.is_stranded()) co_return;
+    for (const KeyRange& range : list_emptied_ranges(state_.shards.get_latest(), entry)) {
+      clear_complete_parts(range.begin, range.end, entry.version);
+    }
     state_.versions.mark_applied(entry.version);
   }
   state_.transfers.record_commit_delay(Duration(1s) / kVersionsPerSecond *
