@@ -8,7 +8,6 @@ The README's known issues list every open bug with its test, and [the leads](ope
 | Bug | State |
 |---|---|
 | A truncated backup object stays listed until the audit reads it, which can take days. | A missing one is found by the next listing: an hour at 40 TB, by arithmetic. |
-| A stop is approved as for three zones if a new controller has forgotten the dead fourth. | Not tried; it needs a stored field. |
 | The fixture `RestoreWithWitness` once lost a commit. | Not reproduced in 40 seeds. |
 
 No fix exists for these, by argument:

@@ -11,5 +11,4 @@
   It also creates a file every 5 s, and reports no free space if it lacks inodes or quota for that.
 - **Third find:** The same model dropped the spare's large packets (`spare_without_large_packets_is_counted`). The pings are now padded, go both ways, and a failure counts for 10 s.
 - **Cost:** A cluster of more than three zones, of which only three accept logs, gets no log zone approved; before, `/safe-to-stop` gave 200. A fault is known only after about 3 s.
-  Four machines of which one is dead and forgotten count as three zones, so a stop is approved with the sentence that transactions pause.
 - **Test:** `StopApprovals.*`, `ReplicationSummary.CountsOnlyTheCoordinatorsThatVote`, and the simulator's script `approved_stop`.

@@ -234,12 +234,16 @@ struct ClusterState {
   ClockState clock;
   // The id of the last restore from disk snapshots. See TenantInfo::is_expiry_active().
   IncarnationId expiry_suspension_id = 0;
+  // One node that is not drained from each of a few zones. A dead one stays until a node of another
+  // zone replaces it, so that no controller takes a degraded cluster for one without a spare zone.
+  std::vector<NodeInfo> zone_representatives;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),
                        (13, unused_data_holders), (37, drained_node_locations),
                        (17, team_suspension), (61, recovery_plan), (31, accepted_loss_version),
                        (53, conflicting_coordinators), (71, former_coordinators),
-                       (30, skipped_version_count), (80, clock), (81, expiry_suspension_id));
+                       (30, skipped_version_count), (80, clock), (81, expiry_suspension_id),
+                       (82, zone_representatives));
 
   // A clock that runs while the cluster commits. Requires: `version` is of the last generation.
   int64_t get_service_seconds(Version version) const {

@@ -91,10 +91,20 @@ bool lacks_only_members_in(const ClusterStatus& status, const DrainTarget& targe
   });
 }
 
+// Returns the undrained nodes that only the register knows.
+std::vector<NodeInfo> list_forgotten_nodes(const ClusterStatus& status) {
+  std::vector<NodeInfo> nodes = status.view->state.zone_representatives;
+  std::erase_if(nodes, [&](const NodeInfo& node) {
+    return status.find_node(node.id) != nullptr ||
+           status.view->state.configuration.is_drained(node.id);
+  });
+  return nodes;
+}
+
 // A zone that is down counts unless it is drained, because its return would prevent the pause.
 bool has_spare_zone(const ClusterStatus& status) {
   const ClusterConfiguration& configuration = status.view->state.configuration;
-  ZoneViewSet zones;
+  ZoneSet zones = list_zones(list_forgotten_nodes(status));
   for (const ObservedNode& node : status.nodes) {
     const NodeId id = node.report.node.id;
     if (node.is_alive ? !configuration.is_retired(id) : !configuration.is_drained(id))
@@ -149,6 +159,10 @@ std::vector<NodeInfo> select_nodes(const ClusterStatus& status,
   if (!status.view) return nodes;
   for (const NodeInfo& node : status.view->state.unused_data_holders) {
     if (contains_node(targets, node) && status.find_node(node.id) == nullptr) nodes.push_back(node);
+  }
+  for (const NodeInfo& node : list_forgotten_nodes(status)) {
+    if (contains_node(targets, node) && std::ranges::count(nodes, node.id, &NodeInfo::id) == 0)
+      nodes.push_back(node);
   }
   return nodes;
 }
@@ -246,11 +260,16 @@ Result<StopApproval> check_service_without(const ClusterStatus& status, const Dr
     if (!target.zone.empty() && !has_spare_zone(status) && lacks_only_members_in(status, target)) {
       return StopApproval{.pauses_transactions = true};
     }
+    std::string advice = "repair or add machines";
+    for (const NodeInfo& node : list_forgotten_nodes(status)) {
+      advice +=
+          fmt::format("; {} is down, so drain it if it will not return", node.address.to_string());
+    }
     return make_error(ErrorCode::operation_failed,
                       "the cluster does not tolerate the loss of {}: {} other zones have {}, and "
-                      "transactions need {}; repair or add machines",
+                      "transactions need {}; {}",
                       describe_target(target), count_remaining_zones(requirement, is_stopped),
-                      requirement.subject, requirement.required_zone_count);
+                      requirement.subject, requirement.required_zone_count, advice);
   }
   return StopApproval();
 }

@@ -19,7 +19,8 @@ inline DrainTarget get_target(const Maintenance& maintenance) {
 
 bool contains_node(const std::vector<DrainTarget>& targets, const NodeInfo& node);
 
-// Returns the nodes of `targets` that `status` lists, or that are known to hold orphaned data.
+// Returns the nodes of `targets` that `status` lists, or that the register names as holders of
+// orphaned data or as representatives of their zones.
 std::vector<NodeInfo> select_nodes(const ClusterStatus& status,
                                    const std::vector<DrainTarget>& targets);
 

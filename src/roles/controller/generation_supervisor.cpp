@@ -296,6 +296,7 @@ Task<Status> GenerationSupervisor::update_register() {
     record_drained_nodes(cluster.nodes, state);
     if (are_memberships_final()) finish_drains(cluster, state.configuration);
   }
+  record_zones(context_.registry, state);
   update_coordinators(state);
   if (!store.is_write_needed(state)) co_return Status();
 

@@ -179,5 +179,42 @@ TEST_F(StopApprovals, ThreeZonesGetOneApprovedWithAPause) {
   EXPECT_TRUE(request_maintenance(node.zone).is_ok());
 }
 
+TEST_F(StopApprovals, DeadFourthZoneCountsUntilItsDrain) {
+  start_cluster({.machines = std::vector(4, MachineLayout{kAnyRole}), .coordinator_count = 3});
+  const NodeInfo node = get_node_info(*cluster->get_nodes().front());
+  const NodeInfo dead_node = get_node_info(*cluster->get_nodes().back());
+  cluster->get_nodes().back()->crash();
+  run_transactions(60s);
+  cluster->find_role(RoleKind::controller).restart();
+  run_transactions(30s);
+  const ClusterStatus status = fetch_status();
+  ASSERT_TRUE(status.is_fully_replicated);
+  ASSERT_EQ(status.find_node(dead_node.id), nullptr);
+  const Result<StopApproval> refusal = call_controller(CheckStopRequest{node});
+  ASSERT_TRUE(refusal.has_error(ErrorCode::operation_failed));
+  EXPECT_NE(refusal.get_error().message.find(dead_node.address.to_string()), std::string::npos);
+  EXPECT_TRUE(request_maintenance(node.zone).has_error(ErrorCode::operation_failed));
+
+  ASSERT_EQ(select_nodes_to_drain(status, {{.address = dead_node.address.to_string()}}),
+            std::vector{dead_node});
+  ASSERT_TRUE(configure({.nodes_to_drain = {dead_node.id}}).is_ok());
+  run_transactions(2s);
+  const Result<StopApproval> approval = call_controller(CheckStopRequest{node});
+  EXPECT_TRUE(approval.is_ok() && approval->pauses_transactions);
+}
+
+TEST_F(StopApprovals, ReplacedZoneOfThreeIsNoSpareZone) {
+  start_cluster({.machines = std::vector(3, MachineLayout{kAnyRole}), .coordinator_count = 3});
+  const NodeInfo node = get_node_info(*cluster->get_nodes().front());
+  cluster->get_nodes().back()->crash();
+  get_world().run_for(5s);
+  cluster->add_machine({kAnyRole});
+  get_world().run_for(60s);
+  cluster->find_role(RoleKind::controller).restart();
+  get_world().run_for(30s);
+  const Result<StopApproval> approval = call_controller(CheckStopRequest{node});
+  EXPECT_TRUE(approval.is_ok() && approval->pauses_transactions);
+}
+
 }  // namespace
 }  // namespace cirrus::simulator

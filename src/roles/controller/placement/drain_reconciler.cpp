@@ -5,6 +5,7 @@
 #include "cluster/disaster_recovery/orphaned_data.h"
 #include "cluster/status/stop_conditions.h"
 #include "cluster/storage_opening.h"
+#include "protocol/zone_label.h"
 #include "roles/controller/state_changes.h"
 
 namespace cirrus::controller {
@@ -121,6 +122,40 @@ void record_drained_nodes(const std::vector<ObservedNode>& nodes, ClusterState& 
   }
   if (std::ssize(locations) > kMaxDrainedLocationCount) {
     locations.erase(locations.begin(), locations.end() - kMaxDrainedLocationCount);
+  }
+}
+
+void record_zones(const NodeRegistry& registry, ClusterState& state) {
+  const ClusterConfiguration& configuration = state.configuration;
+  std::vector<NodeInfo>& nodes = state.zone_representatives;
+  for (const NodeInfo& node : nodes) {
+    // The controller may know the node from this list only.
+    if (configuration.is_drained(node.id) &&
+        std::ranges::count(state.drained_node_locations, node.id, &NodeInfo::id) == 0) {
+      state.drained_node_locations.push_back(node);
+    }
+  }
+  std::erase_if(nodes, [&](const NodeInfo& node) {
+    if (configuration.is_drained(node.id)) return true;
+    const NodeRecord* record = registry.find_node(node.id);
+    if (record != nullptr && record->report.node != node) return true;
+    return !registry.is_alive(node.id) && is_replaced(node, registry);
+  });
+  for (const auto& [id, record] : registry.get_records()) {
+    const NodeInfo& node = record.report.node;
+    if (!registry.is_alive(record) || configuration.is_drained(id)) continue;
+    if (std::ranges::any_of(nodes, [&](const NodeInfo& other) {
+          return is_same_zone_label(other.zone, node.zone);
+        })) {
+      continue;
+    }
+    const auto dead_node = std::ranges::find_if(
+        nodes, [&](const NodeInfo& other) { return !registry.is_alive(other.id); });
+    if (dead_node != nodes.end()) {
+      *dead_node = node;
+    } else if (nodes.size() < size_t{2} * configuration.replica_count) {
+      nodes.push_back(node);
+    }
   }
 }
 

@@ -24,6 +24,9 @@ void record_unseen_members(const Metadata& metadata, Version position, const Nod
 // Updates `state.drained_node_locations`.
 void record_drained_nodes(const std::vector<ObservedNode>& nodes, ClusterState& state);
 
+// Updates `state.zone_representatives`.
+void record_zones(const NodeRegistry& registry, ClusterState& state);
+
 bool has_unfinished_drain(const ClusterConfiguration& configuration);
 
 // Drains the nodes that have appeared in the target of an unfinished drain.

@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "roles/controller/disaster_recovery/inventory_collector.h"
 #include "roles/controller/disaster_recovery/lost_logs.h"
+#include "roles/controller/placement/drain_reconciler.h"
 
 namespace cirrus::controller {
 namespace {
@@ -471,6 +472,7 @@ Task<Status> Recovery::write_generation(ClusterState state, Generation generatio
     state.recovery_plan = checked_plan_;
   }
   update_addresses(state, context_.registry);
+  record_zones(context_.registry, state);
   Status status = co_await avoid_metadata_reset(context_, state);
   if (!status.is_ok()) {
     recruiter_.abandon_generation(state.generations.back().id);
