@@ -7,7 +7,8 @@
 #include "roles/distributor/evacuation_admission.h"
 #include "roles/distributor/evacuation_choice.h"
 #include "roles/distributor/shard_planner.h"
-#include "roles/distributor/team_planner.h"
+#include "roles/distributor/team_evacuation.h"
+#include "roles/distributor/team_state.h"
 
 namespace cirrus::distributor {
 namespace {

@@ -2,7 +2,8 @@
 
 #include "base/probe.h"
 #include "protocol/shard_messages.h"
-#include "roles/distributor/team_planner.h"
+#include "roles/distributor/team_evacuation.h"
+#include "roles/distributor/team_state.h"
 
 namespace cirrus::distributor {
 namespace {

@@ -1,6 +1,7 @@
 #include "roles/distributor/team_load.h"
 
-#include "roles/distributor/team_planner.h"
+#include "roles/distributor/team_evacuation.h"
+#include "roles/distributor/team_state.h"
 
 namespace cirrus::distributor {
 namespace {

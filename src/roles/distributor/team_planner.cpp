@@ -1,9 +1,13 @@
 #include "roles/distributor/team_planner.h"
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
 #include "base/probe.h"
+#include "cluster/spread_transfers.h"
 #include "protocol/zone_label.h"
+#include "roles/distributor/team_state.h"
 
 namespace cirrus::distributor {
 namespace {
@@ -21,57 +25,8 @@ bool is_stalled_joiner(const TeamMember& member, const NodeHealthTable& health_t
          !health_table.get_configuration().is_drained(member.node.id);
 }
 
-// The members that are expected to stay in the team. The logs are trimmed only while a majority has
-// copies, so at most a minority is awaited, except in a maintenance while the logs have room.
-std::vector<NodeInfo> list_staying_members(const Team& team, const NodeHealthTable& health_table) {
-  const auto is_exempt = [&](const TeamMember& member) {
-    return health_table.have_logs_room() && health_table.is_in_maintenance(member.node) &&
-           health_table.is_awaited(team.id, member);
-  };
-  std::vector<NodeInfo> nodes;
-  size_t awaited_count = std::ranges::count_if(team.members, is_exempt);
-  for (const TeamMember& member : team.members) {
-    const MemberState state = health_table.get_member_state(team.id, member);
-    const bool is_awaited =
-        is_exempt(member) || (health_table.is_awaited(team.id, member) &&
-                              2 * ++awaited_count < health_table.get_configuration().replica_count);
-    if (is_awaited || (state != leaving && state != lost)) nodes.push_back(member.node);
-  }
-  return nodes;
-}
-
-ZoneSet get_staying_zones(const Team& team, const NodeHealthTable& health_table) {
-  return list_zones(list_staying_members(team, health_table));
-}
-
 void remove_zone(const std::string& zone, std::vector<NodeInfo>& nodes) {
   std::erase_if(nodes, [&](const NodeInfo& node) { return is_same_zone_label(node.zone, zone); });
-}
-
-// Whether the team has no replacement under way, and needs none.
-bool is_settled(const Team& team, const NodeHealthTable& health_table) {
-  const size_t replica_count = health_table.get_configuration().replica_count;
-  return team.members.size() == replica_count &&
-         health_table.count_members(team, {serving}) == replica_count;
-}
-
-// Whether the copies of `source`'s shards stay in as many zones while `transferred_node` rebuilds.
-// They do not if the survivors of `destination` share their zones with the rest of `source`.
-bool keeps_zone_count(Team source, NodeId transferred_node, const Team& destination,
-                      const NodeHealthTable& health_table) {
-  std::erase_if(source.members, [](const TeamMember& member) { return !member.is_ready; });
-  const CopyCounts source_copies = health_table.count_copies(source);
-  Team holders = std::move(source);
-  std::ranges::copy_if(destination.members, std::back_inserter(holders.members),
-                       [&](const TeamMember& member) { return health_table.is_surviving(member); });
-  // The destination's zones may replace an earlier transferred member. They are required only
-  // while an absent member is awaited, so that a drain or the hold timeout ends the wait.
-  const size_t required_count = source_copies.awaited_count > source_copies.surviving_count
-                                    ? health_table.count_copies(holders).awaited_count
-                                    : source_copies.awaited_count;
-  std::erase_if(holders.members,
-                [&](const TeamMember& member) { return member.node.id == transferred_node; });
-  return health_table.count_copies(holders).awaited_count >= required_count;
 }
 
 class TeamPlanner {
@@ -501,136 +456,6 @@ class TeamPlanner {
 Changes plan_team_changes(const Metadata& metadata, const NodeHealthTable& health_table,
                           NextIds next_ids, Random& random) {
   return TeamPlanner(metadata, health_table, next_ids, random).plan();
-}
-
-DiskSpaceTable project_disk_space(const Metadata& metadata, const NodeHealthTable& health_table) {
-  DiskSpaceTable space = health_table.get_disk_space();
-  for (const auto& [id, team] : metadata.get_teams()) {
-    for (const TeamMember& member : team.members) {
-      if (member.is_ready) continue;
-      const int64_t missing_bytes =
-          health_table.get_disk_space().get_checkpoint_bytes(list_nodes(team.members)) -
-          health_table.get_disk_space().get_copy_bytes({&member.node, 1});
-      space.add_incoming_bytes({&member.node, 1}, std::max<int64_t>(missing_bytes, 0));
-    }
-  }
-  return space;
-}
-
-std::set<TeamId> find_teams_to_evacuate(const Metadata& metadata,
-                                        const NodeHealthTable& health_table) {
-  std::set<TeamId> teams;
-  // The team to keep if all lack a member: one that can receive, with the most copies.
-  std::tuple<bool, size_t, TeamId> best_team;
-  for (const auto& [id, team] : metadata.get_teams()) {
-    if (get_staying_zones(team, health_table).size() >=
-        health_table.get_configuration().replica_count)
-      continue;
-    teams.insert(id);
-    // A move makes the copy of a member that it skips incomplete, which must not reverse the
-    // choice.
-    Team survivors = team;
-    std::erase_if(survivors.members,
-                  [&](const auto& member) { return !health_table.is_surviving(member); });
-    best_team = std::max(best_team, {can_receive_shards(team, health_table),
-                                     health_table.count_sources(survivors), id});
-  }
-  if (teams.empty() || teams.size() < metadata.get_teams().size()) return teams;
-  // A team in the same zones could neither repair that one nor gain a copy from it.
-  const ZoneSet kept_zones =
-      get_staying_zones(*metadata.find_team(std::get<TeamId>(best_team)), health_table);
-  std::erase_if(teams, [&](TeamId id) {
-    return get_staying_zones(*metadata.find_team(id), health_table) == kept_zones;
-  });
-  return teams;
-}
-
-std::set<TeamId> find_waiting_teams(const Metadata& metadata, const NodeHealthTable& health_table) {
-  std::set<TeamId> teams;
-  bool has_complete_team = false;
-  for (const auto& [id, team] : metadata.get_teams()) {
-    const size_t zone_count = get_staying_zones(team, health_table).size();
-    const size_t replica_count = health_table.get_configuration().replica_count;
-    const size_t awaited_count = std::ranges::count_if(team.members, [&](const TeamMember& member) {
-      return health_table.is_awaited(team.id, member);
-    });
-    if (zone_count >= replica_count + awaited_count) {
-      has_complete_team = true;
-    } else if (awaited_count > 0) {
-      teams.insert(id);
-    }
-  }
-  return has_complete_team ? teams : std::set<TeamId>();
-}
-
-std::vector<Dissolution> find_dissolutions(const Metadata& metadata,
-                                           const NodeHealthTable& health_table) {
-  TeamNodes teams;
-  bool has_skewed_team = false;
-  for (const auto& [id, team] : metadata.get_teams()) {
-    if (!is_settled(team, health_table)) return {};
-    teams[id] = list_nodes(team.members);
-    has_skewed_team |= compute_skew(teams[id]) > 0;
-  }
-  if (!has_skewed_team) return {};
-  const DiskSpaceTable& space = health_table.get_disk_space();
-  std::vector<NodeInfo> spares;
-  for (const NodeReport* spare : health_table.get_spares(metadata)) {
-    spares.push_back(spare->node);
-    for (const auto& [id, members] : teams) {
-      if (can_spread_team(space, members, spare->node)) return {};
-    }
-  }
-  return list_dissolutions(
-      teams, DonorSearch(teams, spares, health_table.get_configuration().replica_count), space);
-}
-
-std::map<TeamId, TeamId> find_transfer_destinations(const Metadata& metadata) {
-  std::map<TeamId, TeamId> destinations;
-  for (const auto shard : metadata.get_shards()) {
-    if (shard.value.destination == kNoTeam || shard.value.is_swapped) continue;
-    destinations.try_emplace(shard.value.owner, shard.value.destination);
-  }
-  return destinations;
-}
-
-Changes plan_member_transfer(Team source, Team destination, const NodeHealthTable& health_table) {
-  if (source.members.size() < 2) return {};
-  const ZoneSet zones = get_staying_zones(destination, health_table);
-  const std::vector<NodeInfo> receivers = list_nodes(destination.members);
-  const auto member = std::ranges::find_if(source.members, [&](const TeamMember& candidate) {
-    return health_table.get_member_state(source.id, candidate) == serving &&
-           !zones.contains(candidate.node.zone) &&
-           health_table.get_disk_space().can_hold_copy(candidate.node, receivers,
-                                                       TransferPurpose::repair) &&
-           keeps_zone_count(source, candidate.node.id, destination, health_table);
-  });
-  if (member == source.members.end()) return {};
-  CIRRUS_PROBE("a member of an evacuated team joins the destination");
-  destination.members.push_back({.node = member->node, .boot_id = member->boot_id});
-  source.members.erase(member);
-  return {PutTeam{std::move(source)}, PutTeam{std::move(destination)}};
-}
-
-void renew_skipped_members(const Team& destination,
-                           const std::function<bool(const TeamMember&)>& is_skipped,
-                           Changes& changes) {
-  Team team = destination;
-  for (TeamMember& member : team.members) {
-    if (is_skipped(member) && !member.is_released()) member.retention_version = 0;
-  }
-  if (team != destination) changes.emplace_back(PutTeam{std::move(team)});
-}
-
-bool can_receive_shards(const Team& team, const NodeHealthTable& health_table) {
-  // Moves do not wait for a member that no longer survives.
-  const auto is_stalled = [&](const TeamMember& member) {
-    return health_table.is_surviving(member) &&
-           health_table.get_stall(member.node.id) != StorageStall::none;
-  };
-  if (std::ranges::any_of(team.members, is_stalled)) return false;
-  return !team.refuses_any_growth() && std::ranges::all_of(team.members, &TeamMember::is_ready) &&
-         health_table.count_members(team, {serving, copying, leaving}) > 0;
 }
 
 }  // namespace cirrus::distributor

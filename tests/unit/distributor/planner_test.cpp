@@ -5,6 +5,7 @@
 #include "roles/distributor/restore_changes.h"
 #include "roles/distributor/retention_planner.h"
 #include "roles/distributor/shard_planner.h"
+#include "roles/distributor/team_evacuation.h"
 #include "roles/distributor/team_planner.h"
 #include "roles/distributor/tenant_changes.h"
 
