@@ -23,6 +23,7 @@ Each file records one design decision: the problem, the options with their measu
 - [One recovery plan](recovery-plan.md)
 - [A resumed log loses no commit](resumed-logs.md)
 - [An isolated node asks for access to its data directory](revocation-lease.md)
+- [Logs spill the streams of absent teams](spilled-streams.md)
 - [Role counts that follow the load](role-counts.md)
 - [All nodes restart together for 0.4.0](upgrade-to-0.4.0.md)
 - [Views under partial network faults](view-distribution.md)

@@ -41,7 +41,7 @@ The groups of earlier rounds did not run.
 
 | Goal | Measured, on a loaded machine |
 |---|---|
-| A rebuild does not fill the logs. | They peaked at 134 MB for copies of 131 and 1,337 MB. A team without a majority of copies still holds its logs, which other teams then fill. |
+| A rebuild does not fill the logs. | They peaked at 134 MB for copies of 131 and 1,337 MB. The logs [spill](spilled-streams.md) the stream of a team without a majority of copies. |
 | Commits resume within 5 s with 10 GB retained. | 1.4 s with 391 MB and with 3,679 MB. 10 GB was not run. |
 | The backup lags under 5 s, and recovers from a stall of 30 s within a minute. | At most 2 s at 8 MB/s and 3 s at 80 MB/s; recovery in 5 and 32 s. 250,000 transactions/s were not run. |
 | `backup verify`, retention and planning take under a day at 40 TB. | Extrapolated: 18 to 23 hours for each 40 TB stored, so **not** for seven passes, and 10 hours. Planning is only simulated. |

@@ -26,4 +26,4 @@
 - **Cost.** The spool takes the team's writes of up to 5 minutes, the verification and the replay. A node that restarts during that replay, after a release, copies again.
   On log disks that are nearly full anyway, a member that is down for 5 s now needs a rebuild. A receiver of 0.4.0 has no spool, so its rebuild repeats while log space is short.
   `CheckpointChunk`, `TeamMember` and `Team` gain one field each.
-- **Open.** A rebuild repeats if neither its disk nor the logs have room for the writes during one verification. A team without a majority still holds the whole log of its group, which other teams' writes then fill.
+- **Open.** A rebuild repeats if neither its disk nor the logs have room for the writes during one verification.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -128,7 +129,16 @@ struct TrimMessage {
   static constexpr rpc::MessageSpec kSpec{"log.trim"};
 
   Version version = 0;
-  CIRRUS_FIELDS((1, version));
+  // Only the readers of `held_streams` need versions up to `spill_version`.
+  std::vector<StreamId> held_streams;
+  Version spill_version = 0;
+  CIRRUS_FIELDS((1, version), (2, held_streams), (3, spill_version));
+
+  // The version up to which the log may drop the entries of `stream`.
+  Version get_trim_version(StreamId stream) const {
+    const bool is_held = std::ranges::count(held_streams, stream) > 0;
+    return is_held ? version : std::max(version, spill_version);
+  }
 };
 
 struct StreamEntry {

@@ -361,13 +361,15 @@ void GenerationSupervisor::trim_logs() {
       return group.last_readable_version.has_value();
     };
     if (std::ranges::any_of(generation.log_groups, has_gap)) continue;
-    const std::vector<Version> versions = plan.get_trim_versions(generation);
-    for (size_t index = 0; index < versions.size(); ++index) {
-      const Version version = std::min(versions[index], end_version);
-      if (version <= generation.begin_version) continue;
+    std::vector<TrimMessage> messages = plan.make_messages(generation);
+    for (size_t index = 0; index < messages.size(); ++index) {
+      TrimMessage& message = messages[index];
+      message.version = std::min(message.version, end_version);
+      message.spill_version = std::min(message.spill_version, end_version);
+      if (message.spill_version <= generation.begin_version) continue;
       for (const RoleInstance& log : generation.log_groups[index].replicas) {
         if (!context_.registry.is_alive(log.node.id)) continue;
-        context_.transport.send(log.get_endpoint(), TrimMessage{version});
+        context_.transport.send(log.get_endpoint(), message);
       }
     }
   }

@@ -45,12 +45,28 @@ TrimPlan::TrimPlan(const MetadataPosition& committed, const NodeRegistry& regist
   streams_.push_back({kMetadataDeltaStream, committed.snapshot_version - 1});
   streams_.push_back({kMetadataSnapshotStream, committed.snapshot_version - 1});
   for (const auto& [id, team] : committed.metadata.get_teams()) {
-    streams_.push_back({id, compute_team_trim_version(team, registry)});
+    streams_.push_back({id, compute_team_trim_version(team, registry), team.is_blocking_trim});
   }
 }
 
 std::vector<Version> TrimPlan::get_trim_versions(const Generation& generation) const {
   return compute_trim_versions(generation, backup_hold_.get_trim_limit());
+}
+
+std::vector<TrimMessage> TrimPlan::make_messages(const Generation& generation) const {
+  const Version max_version = std::min(metadata_position_, backup_hold_.get_trim_limit());
+  std::vector<TrimMessage> messages;
+  for (const Version version : get_trim_versions(generation))
+    messages.push_back({.version = version, .spill_version = max_version});
+  for (const StreamTrim& trim : streams_) {
+    TrimMessage& message = messages[generation.get_group_index(trim.stream)];
+    if (trim.is_held) {
+      message.held_streams.push_back(trim.stream);
+    } else {
+      message.spill_version = std::min(message.spill_version, trim.version);
+    }
+  }
+  return messages;
 }
 
 std::vector<Version> TrimPlan::compute_trim_versions(const Generation& generation,

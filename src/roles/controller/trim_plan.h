@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "protocol/log_messages.h"
 #include "protocol/metadata.h"
 #include "roles/controller/backup_hold.h"
 #include "roles/controller/node_registry.h"
@@ -24,6 +25,9 @@ class TrimPlan {
   // Returns the trim version of each of the generation's log groups.
   std::vector<Version> get_trim_versions(const Generation& generation) const;
 
+  // The same as messages, which let the logs trim past the teams that block their trim.
+  std::vector<TrimMessage> make_messages(const Generation& generation) const;
+
   // Removes the oldest generations, up to the first one that a reader still needs.
   void retire_generations(ClusterState& state) const;
 
@@ -31,6 +35,7 @@ class TrimPlan {
   struct StreamTrim {
     StreamId stream = 0;
     Version version = 0;
+    bool is_held = false;  // See Team::is_blocking_trim.
   };
 
   std::vector<Version> compute_trim_versions(const Generation& generation,

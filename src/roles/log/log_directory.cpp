@@ -15,6 +15,7 @@ namespace {
 
 constexpr const char* kLogsPath = "logs";
 constexpr std::string_view kSegmentPrefix = "segment-";
+constexpr std::string_view kSpillPrefix = "spill-";
 constexpr std::string_view kTrimMarkerPrefix = "trimmed-";
 constexpr std::string_view kEndMarkerPrefix = "reached-";
 constexpr std::string_view kRemovedSuffix = ".removed";
@@ -206,8 +207,18 @@ Result<LogManifest> LogDirectory::read_manifest() const {
   return manifest;
 }
 
+LogDirectory LogDirectory::select_spill_files() const {
+  LogDirectory directory = *this;
+  directory.is_spill_ = true;
+  return directory;
+}
+
+std::string_view LogDirectory::get_segment_prefix() const {
+  return is_spill_ ? kSpillPrefix : kSegmentPrefix;
+}
+
 std::string LogDirectory::get_segment_path(uint64_t number) const {
-  return fmt::format("{}/{}{:016x}", path_, kSegmentPrefix, number);
+  return fmt::format("{}/{}{:016x}", path_, get_segment_prefix(), number);
 }
 
 std::string LogDirectory::get_marker_path(std::string_view prefix, Version version) const {
@@ -238,7 +249,7 @@ Status LogDirectory::rename_segment(uint64_t old_number, uint64_t new_number) co
 }
 
 Result<std::vector<uint64_t>> LogDirectory::list_segments() const {
-  return list_numbers(kSegmentPrefix);
+  return list_numbers(get_segment_prefix());
 }
 
 Result<std::vector<uint64_t>> LogDirectory::list_numbers(std::string_view prefix) const {

@@ -62,7 +62,11 @@ class LogDirectory {
 
   const LogId& get_id() const { return id_; }
   const std::string& get_path() const { return path_; }
-  uint64_t get_segment_key(uint64_t number) const { return make_segment_key(id_.service, number); }
+  uint64_t get_segment_key(uint64_t number) const {
+    return make_segment_key(id_.service, is_spill_ ? ~number : number);
+  }
+  // Returns a handle whose segments are the log's spill files.
+  LogDirectory select_spill_files() const;
   bool has_free_space(uint64_t byte_count) const;
 
   // Marks the new directory as unfinished until write_manifest(). That and both markers, which
@@ -107,6 +111,7 @@ class LogDirectory {
  private:
   // Returns the numbers that follow `prefix` in file names, in ascending order.
   Result<std::vector<uint64_t>> list_numbers(std::string_view prefix) const;
+  std::string_view get_segment_prefix() const;
   std::string get_segment_path(uint64_t number) const;
   std::string get_marker_path(std::string_view prefix, Version version) const;
   Status advance_marker(std::string_view prefix, Version version) const;
@@ -120,6 +125,7 @@ class LogDirectory {
   FileSystem* file_system_;
   LogId id_;
   std::string path_;
+  bool is_spill_ = false;
 };
 
 }  // namespace cirrus::log_role

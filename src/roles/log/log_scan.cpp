@@ -26,6 +26,7 @@ struct LogFiles {
   std::optional<Version> reached_version;
   std::vector<uint64_t> segment_numbers;
   bool has_plain_values = false;
+  std::vector<uint64_t> spill_numbers;
 };
 
 class LogScanner {
@@ -105,6 +106,7 @@ class LogScanner {
     const Result<LogManifest>& manifest = files.manifest;
     check_end(manifest.is_ok() ? *manifest : LogManifest(), files.reached_version);
     log_.has_plain_values = files.has_plain_values;
+    log_.spill_numbers = files.spill_numbers;
     record_damage(manifest.is_ok() ? check_coverage() : manifest.to_status());
     if (manifest.is_ok()) {
       log_.start_version = manifest->start_version;
@@ -231,7 +233,11 @@ Result<LogFiles> read_log_files(const LogDirectory& directory) {
   CIRRUS_RETURN_IF_ERROR(numbers);
   const Result<bool> has_plain_values = directory.has_plain_values();
   CIRRUS_RETURN_IF_ERROR(has_plain_values);
-  return LogFiles{manifest, *trim_point, *reached_version, *numbers, *has_plain_values};
+  const Result<std::vector<uint64_t>> spill_numbers =
+      directory.select_spill_files().list_segments();
+  CIRRUS_RETURN_IF_ERROR(spill_numbers);
+  return LogFiles{manifest, *trim_point,       *reached_version,
+                  *numbers, *has_plain_values, *spill_numbers};
 }
 
 Result<ScannedLog> scan_all_segments(const LogDirectory& directory, const LogFiles& files,

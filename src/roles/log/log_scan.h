@@ -26,6 +26,7 @@ struct ScannedLog {
   // The frames up to this version are in unindexed extents, and have not been verified.
   Version unverified_version = 0;
   bool is_sealed = false;
+  std::vector<uint64_t> spill_numbers;
 };
 
 // Syncs and verifies the log's files. It blocks. A write starts only after the previous one is

@@ -129,7 +129,7 @@ Task<Result<FenceReply>> LogServer::handle_fence(FenceRequest request) {
                        .is_verification_pending = store_->is_verification_pending()};
 }
 
-void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message.version); }
+void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message); }
 
 Task<Result<LoggedStreams>> LogServer::handle_list_streams(ListStreamsRequest /*request*/) {
   // The index lacks the streams of the frames that it has not read.

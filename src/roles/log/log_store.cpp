@@ -26,6 +26,7 @@ LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirecto
       cache_(begin_version),
       active_segment_{.file = std::move(first_segment)},
       segments_(runtime, directory, options),
+      spill_(runtime, options, directory),
       tasks_(runtime.get_scheduler()) {
   tasks_.spawn(write_groups());
 }
@@ -50,6 +51,7 @@ LogStore::LogStore(Runtime& runtime, const LogOptions& options, const LogDirecto
       durable_version_(last_version_),
       cache_(last_version_),
       segments_(runtime, directory, options),
+      spill_(runtime, options, directory, std::move(scanned.spill_numbers)),
       tasks_(runtime.get_scheduler()) {
   segments_.close();
   for (const uint64_t number : scanned.unused_segments) segments_.release_segment(number);
@@ -107,13 +109,6 @@ Task<> LogStore::run_seal_write() {
   // Without a seal, a restart scans the tail.
   if (status.has_error(ErrorCode::disk_full) || status.has_error(ErrorCode::unavailable)) co_return;
   if (!status.is_ok()) co_await runtime_.terminate_process(status.get_error());
-}
-
-void LogStore::trim(Version version) {
-  for (const uint64_t number : index_.trim(version)) {
-    trim_point_ = index_.get_trimmed_version();
-    segments_.release_segment(number, trim_point_);
-  }
 }
 
 void LogStore::append_histograms(std::vector<Metric>& metrics) const {

@@ -9,6 +9,7 @@
 #include "roles/log/segment_pool.h"
 #include "roles/log/space_gauge.h"
 #include "roles/log/stream_cache.h"
+#include "roles/log/stream_spill.h"
 #include "runtime/disk_space.h"
 #include "runtime/monotonic_value.h"
 #include "runtime/mutex.h"
@@ -51,10 +52,11 @@ class LogStore {
 
   bool is_awaiting_space() const { return space_waiter_ && space_waiter_->is_blocked(); }
 
-  void trim(Version version);
+  void trim(const TrimMessage& message);
 
   // Reads durable versions; the page ends after query.position if the store does. Fails with
-  // stream_trimmed, with data_corrupt, or with unavailable at the limit of open files.
+  // stream_trimmed, with data_corrupt, or with unavailable at the limit of open files. A query for
+  // one stream may begin below get_trimmed_version() if that stream is spilled.
   Task<Result<EntryPage>> read_from_disk(EntryQuery query);
 
   // Whether the frames that the restart has skipped may have unknown damage. A read checks the
@@ -87,7 +89,7 @@ class LogStore {
   Version get_seen_committed_version() const {
     return std::max(known_committed_version_, seen_committed_version_);
   }
-  uint64_t get_disk_byte_count() const { return index_.get_byte_count(); }
+  uint64_t get_disk_byte_count() const { return index_.get_byte_count() + spill_.get_byte_count(); }
   std::vector<StreamId> list_streams() const { return index_.list_streams(); }
   uint64_t get_spare_byte_count() const { return segments_.get_spare_byte_count(); }
   const SpaceGauge& get_space_gauge() const { return space_gauge_; }
@@ -123,6 +125,10 @@ class LogStore {
   void record_frame(const WrittenFrame& frame);
   void select_segment();
   Task<> run_seal_write();
+
+  void release_segments(Version version);
+  Task<> run_pending_trims();
+  Task<Status> spill_streams(std::vector<StreamId> streams, Version end_version);
 
   Task<Status> index_through(Version position);
   Task<FrameSequence> read_frames(Extent extent, bool should_verify_chunks);
@@ -165,6 +171,9 @@ class LogStore {
   DurationHistogram sync_durations_;
   SpaceGauge space_gauge_;
   SegmentPool segments_;
+  StreamSpill spill_;
+  std::optional<TrimMessage> pending_trim_;
+  bool is_spilling_ = false;
   TaskGroup tasks_;
 };
 

@@ -20,6 +20,10 @@ constexpr Duration kDescriptorRetryDelay = 1s;
 
 Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
   const Status status = co_await index_through(query.position);
+  if (status.has_error(ErrorCode::stream_trimmed) && query.streams.modulus == 0) {
+    std::optional<Result<EntryPage>> page = co_await spill_.read(query);
+    if (page.has_value()) co_return *std::move(page);
+  }
   CIRRUS_CO_RETURN_IF_ERROR(status);
   if (intact_prefix_.has_value() && query.position < intact_prefix_->last_version)
     query.end_version = std::min(query.end_version, intact_prefix_->last_version);

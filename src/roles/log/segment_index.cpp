@@ -104,6 +104,17 @@ ReadPlan SegmentIndex::plan_read(const EntryQuery& query, size_t max_scan_bytes)
   return plan;
 }
 
+std::optional<Version> SegmentIndex::find_trimmable_segment_end(Version version) const {
+  const auto next_segment = std::ranges::find_if(extents_, [&](const Extent& extent) {
+    return extent.segment_number != extents_.front().segment_number;
+  });
+  if (next_segment == extents_.end() ||
+      next_segment->previous_version > std::min(version, known_committed_version_)) {
+    return std::nullopt;
+  }
+  return next_segment->previous_version;
+}
+
 std::vector<uint64_t> SegmentIndex::trim(Version version) {
   std::vector<uint64_t> segment_numbers;
   if (extents_.empty()) return segment_numbers;

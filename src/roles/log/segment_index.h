@@ -77,6 +77,9 @@ class SegmentIndex {
   // may have to copy.
   std::vector<uint64_t> trim(Version version);
 
+  // Returns the last version of the first segment, if trim(version) would forget that.
+  std::optional<Version> find_trimmable_segment_end(Version version) const;
+
  private:
   void append_frame(uint64_t segment_number, const FrameInfo& frame, std::deque<Extent>& extents);
 

@@ -116,12 +116,14 @@ void LogInvariants::record_fence_reply(const TappedCall<FenceRequest>& call) {
 
 // Files that lack the versions above their known committed version count as damaged.
 void LogInvariants::check_trim(const TappedCall<TrimMessage>& call) {
+  // The metadata is never spilled, so its trim version is that of the segments.
+  const Version version = call.decode_request().get_trim_version(kMetadataDeltaStream);
   Version& trim_limit = trim_limits_[call.service];
-  trim_limit = std::max(trim_limit, call.decode_request().version);
+  trim_limit = std::max(trim_limit, version);
   NodeState& node = nodes_.get_state(call.process);
   const auto reply = node.sent_replies.find(call.service);
   if (reply == node.sent_replies.end()) return;
-  if (call.decode_request().version <= reply->second.known_committed_version) return;
+  if (version <= reply->second.known_committed_version) return;
   if (!node.checked_trimmed_logs.insert(call.service).second) return;
   check_files_later(call.process, call.service, reply->second.durable_version, "a trim");
 }

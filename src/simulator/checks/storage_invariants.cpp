@@ -148,9 +148,10 @@ bool StorageInvariants::is_retained_by_transfer_survivors(const TeamHistory& tea
 }
 
 void StorageInvariants::check_trim(const TappedCall<TrimMessage>& call) {
-  const Version version = call.decode_request().version;
+  const TrimMessage message = call.decode_request();
   const LogInvariants::Placement& log = logs_.get_placement(call.service);
   for (auto& [id, team] : teams_) {
+    const Version version = message.get_trim_version(id);
     if (id % log.group_count != log.group_index || version <= team.first_version) continue;
     team.max_trim_version = std::max(team.max_trim_version, version);
     team.replica_count = log.group.replicas.size();

@@ -1,7 +1,5 @@
 // The logs must not fill their disks for a member that a majority of its team can do without.
 
-#include <gtest/gtest-spi.h>
-
 #include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
@@ -94,22 +92,54 @@ TEST_F(SlowRebuild, IsNotNeededByTwoAbsentMembersWhoseTeamRefusesGrowth) {
   EXPECT_EQ(checkpoint_count_, 0);
 }
 
-class AbsentTeamKnownIssue : public SlowRebuild {
+// No member of the absent team may be released, so the logs spill its stream.
+class AbsentTeamInTheLogs : public SlowRebuild {
  protected:
-  AbsentTeamKnownIssue() : SlowRebuild(6) {}
+  AbsentTeamInTheLogs() : SlowRebuild(6) {}
+
+  // The team stops before it has persisted the key of `tenant_`.
+  void stop_other_team() {
+    const auto find_owner = [&](const Bytes& name) {
+      const Metadata metadata = *cluster_.inspect_with_metadata().metadata;
+      const Bytes key = make_absolute_key(metadata.find_tenant_by_name(name)->id, "0");
+      return *metadata.find_team(metadata.get_shards().find(key).value.owner);
+    };
+    do {
+      tenant_ += "t";
+      ASSERT_EQ(describe(cluster_.run(cluster_.get_database().create_tenant(tenant_))), "ok");
+    } while (find_owner(tenant_).id == find_owner("default").id);
+    members_.clear();
+    for (const TeamMember& member : find_owner(tenant_).members)
+      members_.push_back(&cluster_.get_process(member.node.address));
+    ASSERT_EQ(describe(cluster_.run(write_key(cluster_.get_database(), tenant_, "0", "new"))),
+              "ok");
+    for (Process* node : members_) node->lose_power();
+  }
+
+  void expect_team_catches_up() {
+    for (Process* node : members_) node->restart();
+    ASSERT_EQ(describe(cluster_.wait_until_fully_replicated(60s)), "ok");
+    EXPECT_EQ(*cluster_.run(read_key(cluster_.get_database(), tenant_, "0")), "new");
+    EXPECT_EQ(checkpoint_count_, 0);
+  }
+
+  Bytes tenant_;
 };
 
-// A log trims all its streams together, and no member of the absent team may be released.
-TEST_F(AbsentTeamKnownIssue, OtherTeamsFillTheLogsThatItHolds) {
-  const Metadata metadata = *cluster_.inspect_with_metadata().metadata;
-  const Bytes key = make_absolute_key(metadata.find_tenant_by_name("default")->id, "0");
-  for (const auto& [id, team] : metadata.get_teams()) {
-    if (id == metadata.get_shards().find(key).value.owner) continue;
-    for (const TeamMember& member : team.members) cluster_.get_process(member.node.address).crash();
+TEST_F(AbsentTeamInTheLogs, RefusesNoWriteOfOtherTeamsAndCatchesUp) {
+  stop_other_team();
+  ASSERT_EQ(describe(write_rows_for(400s)), "ok");
+  expect_team_catches_up();
+}
+
+TEST_F(AbsentTeamInTheLogs, CatchesUpAfterAPowerLossOfAllLogs) {
+  stop_other_team();
+  ASSERT_EQ(describe(write_rows_for(150s)), "ok");
+  for (Process* node : cluster_.find_roles(RoleKind::log)) {
+    node->lose_power();
+    node->restart();
   }
-  ASSERT_EQ(describe(write_rows_for(5s)), "ok");
-  const Status status = write_rows_for(150s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.is_ok()), "is_ok");
+  expect_team_catches_up();
 }
 
 }  // namespace
