@@ -31,7 +31,7 @@ All groups but the last ran once on 1ec541d2, on a loaded machine. Two scripts n
 | Security | 11 of 11 | |
 | Faults | 15 of 16 | `lossy_availability_zone_stops_commits` had a gap of 6.7 s in one of three trials. The project's copy, with a corrected firewall rule, passed later. |
 | Limits | 26 of 26 | |
-| Repair | 12 of 13 | `dead_drained_member_blocks_repair` fails in 2 of 3 runs, because the evacuation barely misses the planner's working space. |
+| Repair | 12 of 13 | `dead_drained_member_blocks_repair` failed in 2 of 3 runs, and has [since been fixed](bugs/bug-working-space-refuses-evacuation.md). |
 | Quotas and clients | 20 of 21 | `conflict_reply_exceeds_limit` was not tried. |
 | Slowdowns | 1 of 3 | `many_queues_rescan_deletions` passed once on a loaded machine; confirm it on an idle one. |
 

@@ -148,8 +148,10 @@ Result<NodeOptions> make_node_options(const ServerOptions& options) {
   size_t& object_bytes = node.roles.backup->object_bytes;
   object_bytes = std::min<size_t>(object_bytes, options.memory_bytes / 128);
   node.roles.resolver->max_history_bytes = options.memory_bytes / 4;
-  node.open_engine = make_production_opener(
-      options.storage_engine == "native" ? EngineFormat::native : EngineFormat::rocksdb);
+  const bool is_native = options.storage_engine == "native";
+  node.roles.storage->uses_native_engine = is_native;
+  node.open_engine =
+      make_production_opener(is_native ? EngineFormat::native : EngineFormat::rocksdb);
   return node;
 }
 

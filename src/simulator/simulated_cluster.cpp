@@ -2,6 +2,7 @@
 
 #include "cluster/register/register_client.h"
 #include "node/restore_mark.h"
+#include "roles/storage/storage_options.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/engines/engine_openers.h"
 
@@ -195,6 +196,7 @@ Task<> SimulatedCluster::run_node_process(Runtime& runtime, Process& process) {
   }
   if (options_.tap != nullptr) options.transport = options_.tap->attach(process, options.transport);
   options.roles = options_.roles;
+  options.roles.storage->uses_native_engine = options_.engine == EngineKind::native;
   options.open_engine = make_engine_opener(options_, runtime.get_random().draw_bits());
   const Error error = co_await run_node(runtime, std::move(options));
   co_await runtime.terminate_process(error);

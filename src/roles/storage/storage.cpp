@@ -8,6 +8,7 @@
 #include "roles/storage/lifecycle/replica_builder.h"
 #include "roles/storage/lifecycle/row_continuation.h"
 #include "roles/storage/memory_budget.h"
+#include "roles/storage/native/layout.h"
 #include "runtime/combinators.h"
 
 namespace cirrus::storage {
@@ -53,8 +54,7 @@ class StorageNode final : public StorageRole {
   std::vector<Metric> get_metrics() const override { return host_.get_metrics(); }
   StorageProgress get_progress() const override {
     StorageProgress progress = host_.get_progress();
-    progress.max_compaction_bytes =
-        kCompactionBatchCount * MemoryBudget(options_.memory_bytes).get_batch_bytes();
+    progress.max_compaction_bytes = compute_max_compaction_bytes(progress);
     progress.compaction_bytes =
         std::min(progress.file_bytes.value_or(0), progress.max_compaction_bytes);
     return progress;
@@ -62,6 +62,15 @@ class StorageNode final : public StorageRole {
   Task<> persist_before_exit() override { return host_.persist_before_exit(); }
 
  private:
+  uint64_t compute_max_compaction_bytes(const StorageProgress& progress) const {
+    const uint64_t batch_bytes = MemoryBudget(options_.memory_bytes).get_batch_bytes();
+    if (!options_.uses_native_engine || progress.unconverted_bytes.has_value())
+      return kCompactionBatchCount * batch_bytes;
+    const native_engine::Layout layout({.write_buffer_bytes = batch_bytes}, progress.stored_bytes);
+    // Each table may exceed its size by one section.
+    return kCompactionBatchCount * (layout.table_bytes + layout.section_bytes);
+  }
+
   Membership find_assigned_membership() const {
     return find_membership(context_.metadata.get_metadata(), context_.node.id);
   }

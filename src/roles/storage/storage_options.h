@@ -11,6 +11,8 @@ namespace cirrus {
 struct StorageOptions {
   // The target for the process's resident size. Only data fills it; see MemoryBudget.
   size_t memory_bytes = 2 * kGibibyte;
+  // Whether new copies are in the native engine, whose compactions need less space than RocksDB's.
+  bool uses_native_engine = true;
 
   // Changes that have left the read window reach the engine after at most this delay, or this many
   // bytes. Larger values absorb more overwrites, and lengthen the replay after a restart.

@@ -101,9 +101,19 @@ TEST_F(TransferSpace, FullTeamRegainsACopyOnADiskOfTheSameSize) {
   EXPECT_EQ(count_fewest_running_members(), 3);
 }
 
-TEST_F(TransferSpace, EvacuationThatDoesNotFitFillsNoTeam) {
+// A compaction of the native engine does not rewrite the whole copy.
+TEST_F(TransferSpace, EvacuationMayFillHalfOfADisk) {
   ASSERT_NO_FATAL_FAILURE(start("------"));
   resize_disks(cluster->get_storage_nodes(), scale_bytes(2.1));
+  list_teams()[0][0]->lose_power();
+  await_idle_cluster();
+  EXPECT_EQ(count_fewest_running_members(), 3);
+  EXPECT_EQ(cluster->count_events("team_full"), 0);
+}
+
+TEST_F(TransferSpace, EvacuationThatDoesNotFitFillsNoTeam) {
+  ASSERT_NO_FATAL_FAILURE(start("------"));
+  resize_disks(cluster->get_storage_nodes(), scale_bytes(1.6));
   Process& node = *list_teams()[0][0];
   node.lose_power();
   await_idle_cluster();
