@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "protocol/proxy_messages.h"
+#include "roles/read_version_proxy/read_version_proxy.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/simulated_cluster.h"
 
@@ -50,6 +51,7 @@ class RequestPacing : public testing::Test {
 
   ClusterOptions make_options() {
     ClusterOptions options{.configuration = {.read_version_proxy_count = 1}, .tap = &tap_};
+    options.roles.read_version_proxy->max_request_interval = 5ms;
     options.world.network.min_latency = 300us;
     options.world.network.max_latency = 500us;
     return options;
