@@ -90,6 +90,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Connection storms, large commits and slow name lookups](connections.md)
 - [An extensible encoding](extensible-encoding.md)
 - [First reads](first-reads.md)
+- [Shared packets](shared-packets.md)
 - [Growth with the size of a transaction](growth-with-size.md)
 - [Idle watches](idle-watches.md)
 - [Buffers for large frames](large-frames.md)
