@@ -58,6 +58,9 @@ class BatchPacer {
 
   size_t get_connection_count() const { return connections_.get_count(); }
 
+  // Zero unless batches wait for ticks.
+  Duration get_tick() const { return tick_; }
+
   Duration get_delay(Instant now, bool is_contended) const {
     Instant start_time = batch_time_ + get_interval(is_contended);
     if (!is_contended && tick_ > 0s) {

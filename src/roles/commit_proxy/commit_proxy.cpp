@@ -83,6 +83,7 @@ class CommitProxy final : public Role {
     if (!queue_.is_dominant(request.tenant)) {
       state_.record_arrival(responder.get_connection_id(), get_time());
     }
+    context_.runtime.tolerate_client_input_delay(state_.get_batch_tick());
     const Result<RequestSummary> summary = validate_request(request, responder.get_principal());
     if (!summary.is_ok()) return responder.fail(summary.get_error());
     expiry_gate_.add_transaction(

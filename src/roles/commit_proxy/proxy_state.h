@@ -42,6 +42,7 @@ class ProxyState {
   void record_arrival(uint64_t connection_id, Instant now) {
     pacer_.record_request(connection_id, 1, now);
   }
+  Duration get_batch_tick() const { return pacer_.get_tick(); }
 
   // The next granted batch carries them. Beyond a limit they are dropped.
   void add_feed_trims(std::vector<FeedTrim> trims);

@@ -36,6 +36,7 @@ void VersionBatcher::add_request(const ReadVersionRequest& request,
                                  rpc::Responder<ReadVersionReply> responder) {
   pacer_.record_request(responder.get_connection_id(), request.transaction_count,
                         context_.runtime.get_time());
+  context_.runtime.tolerate_client_input_delay(pacer_.get_tick());
   const TenantId tenant = responder.get_principal().tenant;
   std::optional<TenantSlots::Slot> slot = slots_.try_acquire(tenant);
   size_t& queued_count = queued_request_counts_[responder.get_connection_id()];
