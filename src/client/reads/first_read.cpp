@@ -31,6 +31,12 @@ ReadContext make_speculative_context(const DatabaseContext& database, const Tena
           .tolerated_delay_microseconds = static_cast<uint32_t>(tolerated_delay / 1us)};
 }
 
+// Such a read waits neither in its node nor, as a reply, in the client.
+ReadContext make_exact_context(Attempt& attempt) {
+  attempt.get_context().runtime.tolerate_client_input_delay(0s);
+  return attempt.get_read_context();
+}
+
 // Whether read `index` is certain to have the same result at both committed versions.
 bool is_unchanged_between(const LastWrites& writes, size_t index, Version left, Version right) {
   if (index >= writes.versions.size()) return false;
@@ -134,7 +140,7 @@ Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, Shar
   }
   const Status status = co_await attempt.prepare_reads();
   CIRRUS_CO_RETURN_IF_ERROR(status);
-  request.context = attempt.get_read_context();
+  request.context = make_exact_context(attempt);
   co_return co_await attempt.read_shard(target, request);
 }
 
@@ -142,7 +148,7 @@ template <typename Request>
 Task<Result<typename Request::Reply>> read_stored(Attempt& attempt, ShardTarget target,
                                                   Request& request) {
   if (!attempt.is_prepared()) return read_before_version(attempt, target, request);
-  request.context = attempt.get_read_context();
+  request.context = make_exact_context(attempt);
   return attempt.read_shard(target, request);
 }
 

@@ -1,6 +1,15 @@
 #include "client/reads/read_version_batcher.h"
 
 namespace cirrus::client {
+namespace {
+
+// The replies to a paced client share the wake-ups of the application's calls and of the pacer.
+// Call it for each request and each transaction, which have about one reply each.
+void expect_reply(Runtime& runtime, const RequestPacer& pacer) {
+  runtime.tolerate_client_input_delay(2 * pacer.get_tolerated_delay(runtime.get_time()));
+}
+
+}  // namespace
 
 ReadVersionBatcher::ReadVersionBatcher(Runtime& runtime, const ViewFollower& follower,
                                        ProxyCaller& proxies, const DatabaseOptions& options,
@@ -23,6 +32,7 @@ const ReadVersionBatcher::Batch& ReadVersionBatcher::get_unsent_batch() {
 Future<Result<Version>> ReadVersionBatcher::request_read_version() {
   ++request_.transaction_count;
   pacer_.record_transaction(runtime_.get_time());
+  expect_reply(runtime_, pacer_);
   return get_unsent_batch().version;
 }
 
@@ -81,6 +91,7 @@ Task<> ReadVersionBatcher::send_batch() {
   ++sent_batch_count_;
   is_unsent_batch_urgent_ = false;
   pacer_.record_request(send_time);
+  expect_reply(runtime_, pacer_);
   batch_sent_.notify_all();
   ReadVersionRequest request = std::exchange(request_, {.transaction_count = 0});
   const Batch batch = *std::exchange(unsent_batch_, std::nullopt);

@@ -187,7 +187,7 @@ Task<Result<std::unique_ptr<Connection>>> TcpNetwork::connect(Address address) {
       continue;
     }
     auto connection = std::make_unique<TcpConnection>(poller_, std::move(socket), address,
-                                                      /*has_low_priority=*/false);
+                                                      /*has_low_priority=*/!is_server_);
     status = co_await connection->wait_until_connected();
     if (!status.is_ok()) continue;
     attempt.record_success();
@@ -206,6 +206,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address) {
       ::listen(socket.get(), kListenBacklog) != 0) {
     return make_socket_error("listen on", address, errno);
   }
+  is_server_ = true;
   return std::make_unique<TcpListener>(poller_, std::move(socket));
 }
 

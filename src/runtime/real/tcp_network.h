@@ -24,6 +24,8 @@ class TcpNetwork final : public Network {
   EventPoller& poller_;
   BlockingJobPool lookup_threads_;
   HostResolver resolver_;
+  // Otherwise the process is a client, and none of its connections is between two nodes.
+  bool is_server_ = false;
 };
 
 // Whether the host resolves, and only to loopback addresses. Blocks.

@@ -57,7 +57,10 @@ class RequestPacing : public testing::Test {
     return options;
   }
 
-  Process& add_client() { return world_.add_process(fmt::format("client{}", client_count_++)); }
+  Process& add_client() {
+    last_client_ = &world_.add_process(fmt::format("client{}", client_count_++));
+    return *last_client_;
+  }
 
   Database& open_database(Process& client) {
     DatabaseOptions options;
@@ -95,6 +98,7 @@ class RequestPacing : public testing::Test {
   MessageTap tap_;
   std::map<size_t, ClientCounts> counts_;
   int client_count_ = 0;
+  Process* last_client_ = nullptr;
   SimulatedCluster cluster_{1, make_options()};
   World& world_ = cluster_.get_world();
 };
@@ -106,6 +110,33 @@ TEST_F(RequestPacing, TransactionsShareRequestsOnlyBesideManyOtherClients) {
   start_other_clients();
   measure_counts();
   EXPECT_LT(counts.get_requests_per_transaction(), 0.4);
+}
+
+// The simulator does not delay this input, so the test checks what the client asks of its runtime.
+TEST_F(RequestPacing, RepliesWaitForOtherWakeUpsOnlyInAPacedClient) {
+  // The share of 100 samples in which a reply would not wake the client.
+  const auto measure_delayed_share = [this](Process& client) {
+    int delayed_count = 0;
+    for (int sample = 0; sample < 100; ++sample) {
+      world_.run_for(5ms);
+      const Runtime& runtime = client.get_runtime();
+      const Duration delay = runtime.get_next_client_input_time() - runtime.get_time();
+      EXPECT_LE(delay, 2500us);
+      EXPECT_EQ(runtime.get_next_input_time(), runtime.get_time());
+      if (delay > 0s) ++delayed_count;
+    }
+    return delayed_count / 100.0;
+  };
+  start_open_loop(800);
+  Process& open_loop = *last_client_;
+  start_closed_loop(4);
+  Process& closed_loop = *last_client_;
+  measure_counts();
+  EXPECT_EQ(measure_delayed_share(open_loop), 0);
+  start_other_clients();
+  measure_counts();
+  EXPECT_GT(measure_delayed_share(open_loop), 0.5);
+  EXPECT_EQ(measure_delayed_share(closed_loop), 0);
 }
 
 // The proxy's batches are the same for all three clients.
