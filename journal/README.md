@@ -49,6 +49,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Prompt quotas, and the tenant that fills a disk](quotas.md)
 - [Bounding the work of a request](request-costs.md)
 - [Wake-ups of a lightly loaded node](wake-ups.md)
+- [The cost of a message, a turn and a wake-up](message-costs.md)
 - [The write tail, the idle cost and the highest rate](write-tail.md)
 
 ## Storage and distribution
