@@ -18,7 +18,7 @@ Frequency alone would be wrong here: each page is read four times while a sessio
 
 ## Measurements
 
-The script now has 0.0% misses after the exports, and they take 40,016 engine reads instead of 65,028 (one run each).
+The script now has 0.0% misses after the exports, and they take 40,016 engine reads instead of 65,028 (one run before, and two after).
 
 A model drove the real `RowTable` with 10,000 popular values in half of it, and 20 passes of random pages of 100 rows. These are the values that remained (simulated):
 
