@@ -7,6 +7,7 @@ The README's known issues list every open bug with its test, and [the leads](ope
 
 | Bug | State |
 |---|---|
+| If all log disks return to old snapshots, two members as old as they are end the wait for the third (`OldMajorityKnownIssue.*`). | The case of one member is fixed. This one [looks like a power loss](limits-of-lost-history.md#old-logs-and-absent-members) with one dead machine; closing it would make that need an operator. |
 | A truncated backup object stays listed until the audit reads it, which can take days. | A missing one is found by the next listing: an hour at 40 TB, by arithmetic. |
 | The fixture `RestoreWithWitness` once lost a commit. | Not reproduced in 40 seeds. |
 

@@ -12,4 +12,4 @@
 - **Tests:** `AbsentTeam.*DoesNotEndTheWait`, `AbsentTeam.MembersOnTheOldDisksOfLogsDoNotEndTheWait`, and two tests of ordinary power losses in that suite.
 - **Cost:** After a restart of all logs, two absent members of one team need `recover`, which then loses nothing. So does one, if a teammate had stopped over 2 s before the logs, or if both teammates ran logs.
   [No rule avoids both](../limits-of-lost-history.md#old-logs-and-absent-members) that wait and the loss.
-- **Limit:** Two members as old as the logs, with the third absent, look like a power loss with one dead machine, which must not need an operator.
+- **Limit:** Two members as old as the logs, with the third absent, look like a power loss with one dead machine, which must not need an operator. `OldMajorityKnownIssue.*` shows it.

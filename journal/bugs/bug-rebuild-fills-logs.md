@@ -27,3 +27,4 @@
   On log disks that are nearly full anyway, a member that is down for 5 s now needs a rebuild. A receiver of 0.4.0 has no spool, so its rebuild repeats while log space is short.
   `CheckpointChunk`, `TeamMember` and `Team` gain one field each.
 - **Open.** A rebuild repeats if neither its disk nor the logs have room for the writes during one verification.
+  A fix must apply the stream during the verification, so the unverified copy would need a stored flag that every confirmation of a copy obeys, and a damaged source would then cost a second copy's space. That was not built.

@@ -1,6 +1,7 @@
 // All logs restart while a whole team is down, and only that team can show whether they are old.
 
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 
 #include "cluster/status/cluster_status.h"
 #include "unit/distributor/forced_recovery_fixture.h"
@@ -103,6 +104,16 @@ TEST_F(AbsentTeam, IsolatedMemberDoesNotEndTheWait) {
 TEST_F(AbsentTeam, MajorityThatTheLogsShowAbsentDoesNotEndTheWait) {
   restart_with_old_members(2, 10s);
   expect_commit_after_return();
+}
+
+using OldMajorityKnownIssue = AbsentTeam;
+
+// The running disks equal those of PowerLossWithOneAbsentMemberNeedsNoOperator.
+TEST_F(OldMajorityKnownIssue, TwoMembersThatStoppedAtTheSnapshotsEndTheWait) {
+  restart_with_old_members(2, 0s);
+  cluster->reopen_database();
+  const Bytes value = read_values().at("default");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
 }
 
 TEST_F(AbsentTeam, PowerLossWithOneAbsentMemberNeedsNoOperator) {
