@@ -81,6 +81,7 @@ Each file records one design decision: the problem, the options with their measu
 - [A cache of single values, and the limits of caching](value-cache.md)
 - [A row table that stayed at its minimum](row-heap.md)
 - [Where the time of the disk mix goes](disk-mix-profile.md)
+- [The engine's CPU time and device time](engine-cpu-and-device-time.md)
 
 ## Clients and network
 
