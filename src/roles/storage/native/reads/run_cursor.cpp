@@ -179,11 +179,11 @@ uint64_t RunCursor::choose_read_ahead_bytes(bool is_short_range) const {
   if (options_.access == Access::compaction) {
     return has_key_list ? kMaxReadAheadBytes : kMaxLowerRunCompactionBytes;
   }
-  // A short scan finds few rows in a run with a key list.
-  if (window_count_ == 0 && has_key_list) return 0;
   const uint64_t max_bytes =
       options_.access == Access::memory_only ? kMaxMemoryOnlyReadAheadBytes : kMaxReadAheadBytes;
   if (is_short_range) return max_bytes;
+  // A scan with a low row limit finds few rows in a run with a key list.
+  if (window_count_ == 0 && has_key_list) return 0;
   return std::min(kMinReadAheadBytes << std::min<size_t>(window_count_, 8), max_bytes);
 }
 
