@@ -22,6 +22,8 @@ Shares of storage's samples on a loaded machine. Applying mutations, which did n
 | A get's first; its second | 6.5%; 4.3% | 4.2%; 2.3% |
 | A scan's first; its second | 5.6%; 4.0% | 3.0%; 4.4% |
 
+On an idle machine at 30,000/s, three alternating runs gave storage 77, 76 and 79 µs for each transaction, against 78, 79 and 83. The p99 did not change.
+
 The map omits the base and the middle run. With them it would take 70 MB at 400 GB (computed), and each compaction would rebuild it.
 
 ## Larger requests
@@ -55,7 +57,29 @@ A new table now takes the file of an obsolete one. The difficulty was the space 
 | 1/32 of the runs, which the unused parts give up | 59 reuses and 49 deletions; the test reached 1.512. |
 | **That, and never above 1.4 times the base** | The test passes. |
 
-RESULTS
+The reuse and the larger requests were not timed alone on an idle machine. With both, compactions took 6% of storage there at 30,000/s, and batches 3%.
+
+## Second rounds of device reads
+
+A load that needs a second round waits for another turn of the event loop. Counted on a loaded machine at 12,000/s, 16% of the missed scans needed one. The first read of an upper run had no read-ahead,
+even if the range ended in the next block. Now it has, and a later count, after a longer warm-up, gave 3%. Of the gets 2.5% need a second round, mostly for the index of a new run.
+
+## The tail
+
+A temporary build recorded turns above 3 ms, disk jobs, and one load in 16. An idle machine, one run of 12 s for each rate; each cell has p50, p99 and the maximum in ms.
+
+| | 30,000/s, on 3.7 of the 4 cores | 40,000/s, on 3.9 |
+|---|---|---|
+| Device read | 0.6; 4; 12 | 1.1; 5; 44 |
+| Log write | 0.7; 3; 21 | 0.9; 4; 48 |
+| Table sync | 1.4; 5; 5 | 2.1; 6; 8 |
+| Truncation | 1.2; 4; 4 | 1.5; 5; 5 |
+| Whole load | 1.1; 8; 20 | 2.1; 43; 84 |
+| Wait for the read version, maximum | 2 | 1 |
+| Storage turns above 3 ms | 558 | 1,616 |
+
+I had expected the device to make the tail, but it stalled only once in each run. The tail is the wait for a core: around the slowest loads, turns took 6 to 13 ms with half of that on the CPU.
+Eight of the eleven worst stalls overlapped a batch of the engine, although some node wrote a batch for only 15 to 28% of the time. A turn can finish at most 64 loads, which arrive in 8 ms at 40,000/s.
 
 ## Rejected
 
