@@ -209,10 +209,13 @@ TEST_F(NativeEngine, CompactionReadsEachSectionOfTheBaseAtOnce) {
 TEST_F(NativeEngine, ShortRangeOfAnUpperRunTakesOneRead) {
   options_.write_buffer_bytes = 16 * kMebibyte;
   reopen_engine();
-  ASSERT_TRUE(write_without_maintenance(*engine_, make_batch(0, kRowCount, 1, kValueBytes)).is_ok());
+  ASSERT_TRUE(
+      write_without_maintenance(*engine_, make_batch(0, kRowCount, 1, kValueBytes)).is_ok());
   const auto scan_rows = [&](uint64_t number) {
     const auto accept_row = [](BytesView /*key*/, BytesView /*value*/) { return true; };
-    EXPECT_TRUE(engine_->scan(make_key(number), make_key(number + 7), false, ReadMode::blocking, accept_row).is_ok());
+    EXPECT_TRUE(
+        engine_->scan(make_key(number), make_key(number + 7), false, ReadMode::blocking, accept_row)
+            .is_ok());
   };
   EXPECT_LT(count_file_reads(scan_rows), 1.05);
 }
