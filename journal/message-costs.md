@@ -78,3 +78,8 @@ The simulator does not delay this input. Its tests check what roles and clients 
 | An own TLS record layer | It could save up to half of OpenSSL's 14 µs, but needs a security review. |
 | Huge pages on a node of 256 MiB | Such a node always releases its free pages, which splits them ([value cache](value-cache.md)). |
 | Function ordering, `-O3` | Not measured, since ThinLTO gained nothing. |
+
+## Not measured
+
+The peak in memory was not compared with 0.3.0 after these changes. One pair of runs of 0.3.0 and 0.4.0 on two loaded cores gave 64,760 and 108,677 commits for each core, which shows only the noise.
+The block cache, the row heap's prefetch and the tenant map address about 8% of the samples of such a run, so they cannot close the gap of 13% alone.
