@@ -12,8 +12,12 @@ A team without a majority of copies needs its stream from the position of its ol
 The files reuse the frames, the index and the reader of segments. The controller holds a stream only while its team blocks the trim, which needs short space. So a reboot on roomy disks costs no copy, and the state regulates itself:
 a spill ends the shortage, the team takes writes again, and it is refused for good only once its own spilled writes keep the space short.
 
+On real processes, one run each on a loaded machine, `absent_team_holds_logs` writes 800 commits of 500 kB beside an absent team, to log disks of 400 MB. Without spilling, commit 155 failed with `disk_full`.
+With it all succeeded, and the team returned with its last commit after a restart of the logs. Larger sizes, and the cost in commit latency, were not measured.
+
 ## Limits
 
+- None of 400 random seeds reached a spill, so only scripted tests cover it.
 - The last segment of each ended generation stays until the team returns, and so does that generation's entry in the register.
 - Nothing verifies a spill file before it is read. A damaged chunk fails the read, which moves to another replica. A lost file or frame header looks like a trim on that replica.
 - It does not shrink [a retired log](bugs/bug-absent-team-keeps-log-space-low.md) that awaits an absent team's confirmation.
