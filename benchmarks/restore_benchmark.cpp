@@ -118,11 +118,10 @@ std::map<std::string, Bytes> make_backup(const Arguments& arguments) {
   SimulatedCluster source(1, make_options(arguments));
   Database& database = source.get_database();
   source.get_world().run_for(60s);
-  std::vector<Task<Status>> creations;
-  creations.reserve(arguments.tenant_count);
+  TenantChanges changes;
   for (size_t index = 0; index < arguments.tenant_count; ++index)
-    creations.push_back(database.create_tenant(make_tenant_name(index)));
-  source.run(run_all(std::move(creations)), kPhaseTimeout);
+    changes.created_names.push_back(make_tenant_name(index));
+  CIRRUS_ASSERT(source.run(database.change_tenants(std::move(changes))).is_ok());
   run_phase(source, arguments, "load", load_rows(database, arguments));
   source.get_world().run_for(60s);
   slow_down_store(source, kUrl);
