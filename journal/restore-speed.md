@@ -28,6 +28,7 @@ A faster restore could outrun the running backup, whose window would then end. S
 | | Both | 26.4 | 152 |
 | | Both, beside a running backup, which kept its window | 31.8 | 126 |
 | 2 GB in 4,000 tenants | Bulk load | 4.9 | 410 |
+| | Restore with at most 8 MiB in flight | 50.9 | 39 |
 | | Restore | 11.4 | 175 |
 
 The window and the split need each other. In the run with a backup, the first 14 s wrote 53 MB/s, because the first team takes all writes until the moves end. The next 6 s wrote 336 MB/s, and then the restore waited for the backup.
@@ -65,3 +66,8 @@ This kernel has no `netem`, so no real process ran with added latency.
 ## The tail of a snapshot pass
 
 It was not changed. Each object is now a task of its own, for the worker that is expected to end it first. A range within one shard is still not split, so the tail is about one shard at one task's rate, or up to 50 s by arithmetic.
+On the idle fleet, one pass of 149 GB had copied half after 114 s, 90% after 195 s, 97% after 207 s, and all after 220 s.
+
+## An open lead
+
+In that run, one `backup status` just after a recovery listed no window, with a lag of 0.04 s and no error. A new manager reports that until it has read the store, so the status cannot be told from that of a backup without a window. It is not fixed, and has no test.
