@@ -82,20 +82,26 @@ bool advance_clock(FaultContext& context, Process& target) {
   return true;
 }
 
-size_t count_anchored_coordinators(FaultContext& context, const ClusterState& state) {
-  return std::ranges::count_if(state.coordinators, [&](const NodeInfo& node) {
+ProcessList list_anchored_coordinators(FaultContext& context, const ClusterState& state) {
+  ProcessList coordinators;
+  for (const NodeInfo& node : state.coordinators) {
     const auto anchor = std::ranges::find(state.clock.anchors, node.id, &ClockAnchor::node);
-    const Runtime& runtime = context.cluster.get_process(node.address).get_runtime();
-    return anchor != state.clock.anchors.end() &&
-           anchor->machine_boot_id == runtime.read_boot_clock().machine_boot_id;
-  });
+    Process& process = context.cluster.get_process(node.address);
+    if (anchor != state.clock.anchors.end() &&
+        anchor->machine_boot_id == process.get_runtime().read_boot_clock().machine_boot_id) {
+      coordinators.push_back(&process);
+    }
+  }
+  return coordinators;
 }
 
-// Once all coordinators have rebooted, a step cannot be told from an outage, so it ends then.
+// Once all coordinators have lost power, a step cannot be told from an outage. It ends before they
+// start again, because each then continues the wall clock of its start.
 void continue_step(FaultContext& context, std::shared_ptr<const ClusterState> state,
                    ProcessList nodes, Duration end_time) {
-  constexpr Duration kCheckInterval = 2ms;
-  if (context.world.get_time() >= end_time || count_anchored_coordinators(context, *state) == 0) {
+  constexpr Duration kCheckInterval = 500us;  // Below the shortest delay of a restart.
+  if (context.world.get_time() >= end_time ||
+      std::ranges::none_of(list_anchored_coordinators(context, *state), &Process::has_power)) {
     for (Process* node : nodes) node->set_wall_clock_error(0s);
     return;
   }
@@ -109,7 +115,7 @@ void continue_step(FaultContext& context, std::shared_ptr<const ClusterState> st
 bool step_wall_clocks(FaultContext& context, Process& /*target*/) {
   const std::optional<ClusterView>& view = context.snapshot.view;
   if (!view.has_value() ||
-      count_anchored_coordinators(context, view->state) < view->state.coordinators.size()) {
+      list_anchored_coordinators(context, view->state).size() < view->state.coordinators.size()) {
     return false;
   }
   const Duration size = context.draw_duration() * 10'000;
