@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "cluster/coalescing_counter.h"
 #include "cluster/status/health_reporter.h"
 #include "cluster/status/slowest_peer_counter.h"
 #include "roles/commit_proxy/commit_queue.h"
@@ -41,6 +42,7 @@ class CommitProxy final : public Role {
       : context_(context),
         options_(options),
         layout_(layout),
+        service_id_(service),
         proxy_index_(find_proxy_index(layout, service)),
         health_(context, RoleKind::commit_proxy, service),
         queue_(context, options, changed_),
@@ -59,7 +61,12 @@ class CommitProxy final : public Role {
     tasks_.spawn(run());
   }
 
-  RoleHealth get_health() const override { return health_.get_health(); }
+  RoleHealth get_health() const override {
+    RoleHealth health = health_.get_health();
+    health.packet_count = coalescing_.get_hidden_packet_count();
+    return health;
+  }
+
   Duration get_batch_wait() const override { return state_.get_batch_wait(get_time()); }
 
   std::vector<Metric> get_metrics() const override {
@@ -79,6 +86,8 @@ class CommitProxy final : public Role {
   }
 
   void handle_commit(CommitRequest request, rpc::Responder<CommitReply> responder) {
+    coalescing_.record_arrival(responder.get_connection_id(),
+                               context_.transport.count_packets(service_id_), get_time());
     // Pacing delays every tenant, so one tenant must not be able to raise it for the others.
     if (!queue_.is_dominant(request.tenant)) {
       state_.record_arrival(responder.get_connection_id(), get_time());
@@ -94,6 +103,7 @@ class CommitProxy final : public Role {
   void meter_transaction(TransactionPointer transaction) {
     const Status status = queue_.charge_quotas(*transaction);
     if (!status.is_ok()) return transaction->responder.fail(status.get_error());
+    coalescing_.record_transactions(transaction->responder.get_connection_id(), 1);
     growth_checker_.add_transaction(std::move(transaction));
   }
 
@@ -260,8 +270,10 @@ class CommitProxy final : public Role {
   RoleContext context_;
   CommitProxyOptions options_;
   GenerationLayout layout_;
+  rpc::ServiceId service_id_;
   uint32_t proxy_index_;
   HealthReporter health_;
+  CoalescingCounter coalescing_;
   Instant last_suspension_time_;  // See SessionUpdate::is_granting_suspended.
   Condition changed_;
   CommitQueue queue_;

@@ -1,6 +1,7 @@
 #include "roles/read_version_proxy/read_version_proxy.h"
 
 #include "base/probe.h"
+#include "cluster/coalescing_counter.h"
 #include "cluster/quotas/rate_quota.h"
 #include "protocol/staging_tenant.h"
 #include "roles/read_version_proxy/outcome_log_reader.h"
@@ -39,6 +40,7 @@ class ReadVersionProxy final : public Role {
                    rpc::ServiceId service)
       : context_(context),
         options_(options),
+        service_id_(service),
         start_version_(context.views.get()->get_generation().start_version),
         health_(context, RoleKind::read_version_proxy, service),
         batcher_(context, options, health_),
@@ -50,7 +52,12 @@ class ReadVersionProxy final : public Role {
     service_.add_handler(this, &ReadVersionProxy::handle_find_outcome);
   }
 
-  RoleHealth get_health() const override { return health_.get_health(); }
+  RoleHealth get_health() const override {
+    RoleHealth health = health_.get_health();
+    health.packet_count = coalescing_.get_hidden_packet_count();
+    return health;
+  }
+
   Duration get_batch_wait() const override { return batcher_.get_batch_wait(); }
 
   std::vector<Metric> get_metrics() const override {
@@ -86,12 +93,16 @@ class ReadVersionProxy final : public Role {
   }
 
   void handle_read_version(ReadVersionRequest request, rpc::Responder<ReadVersionReply> responder) {
+    coalescing_.record_arrival(responder.get_connection_id(),
+                               context_.transport.count_packets(service_id_),
+                               context_.runtime.get_time());
     Status status = check_first_reads(request.first_reads, responder.get_principal());
     const bool ignores_salvage =
         request.ignores_salvage && responder.get_principal().access == rpc::Access::node;
     if (status.is_ok() && !ignores_salvage) status = check_salvage();
     if (!status.is_ok()) return responder.fail(status.get_error());
     exclude_unmetered_reads(request.first_reads);
+    coalescing_.record_transactions(responder.get_connection_id(), request.transaction_count);
     transaction_count_ += request.transaction_count;
     hit_count_ += request.hit_count;
     miss_count_ += request.miss_count;
@@ -175,11 +186,13 @@ class ReadVersionProxy final : public Role {
 
   RoleContext context_;
   ReadVersionProxyOptions options_;
+  rpc::ServiceId service_id_;
   Version start_version_;
   uint64_t transaction_count_ = 0;
   uint64_t hit_count_ = 0;
   uint64_t miss_count_ = 0;
   HealthReporter health_;
+  CoalescingCounter coalescing_;
   VersionBatcher batcher_;
   OutcomeLogReader outcome_reader_;
   rpc::Service service_;

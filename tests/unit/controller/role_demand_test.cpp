@@ -1,3 +1,4 @@
+#include "cluster/coalescing_counter.h"
 #include "roles/controller/controller.h"
 #include "roles/controller/placement/placement.h"
 #include "roles/log/log_options.h"
@@ -59,6 +60,62 @@ TEST_F(RoleDemandTest, RecoveryAdoptsALoadThatIsNotYetSustained) {
   EXPECT_EQ(run_load(0, 50'000, 2s), Counts(1, 1));
   registry.get_role_demand().adopt_excess_load();
   EXPECT_EQ(run_load(0, 0, 1s), Counts(1, 2));
+}
+
+TEST_F(RoleDemandTest, LateReportsDoNotInterruptASustainedLoad) {
+  add_nodes(26, kStateless);
+  add_stateless_nodes(32);
+  Counts counts;
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    run_load(0, 15'000, 2s);
+    run_load(0, 0, 1s);
+    counts = run_load(0, 30'000, 1s);
+  }
+  EXPECT_GE(counts.second, 4);
+}
+
+TEST_F(RoleDemandTest, BurstsWithALowMeanAddNoProxy) {
+  add_stateless_nodes(6);
+  for (int cycle = 0; cycle < 20; ++cycle) {
+    run_load(0, 7000, 1s);
+    ASSERT_EQ(run_load(0, 0, 1s), Counts(1, 1));
+  }
+}
+
+// Returns the packet count after 1 s, in which each connection has `read_count` socket reads.
+uint64_t count_proxy_packets(uint64_t connection_count, int read_count,
+                             uint64_t transactions_per_read) {
+  CoalescingCounter counter;
+  uint64_t packet_count = 0;
+  for (int read = 0; read < read_count; ++read) {
+    for (uint64_t connection_id = 0; connection_id < connection_count; ++connection_id) {
+      ++packet_count;
+      for (uint64_t index = 0; index < transactions_per_read; ++index) {
+        counter.record_arrival(connection_id, packet_count, Instant(1000ms * read / read_count));
+        counter.record_transactions(connection_id, 1);
+      }
+    }
+  }
+  return packet_count + counter.get_hidden_packet_count();
+}
+
+TEST(ProxyPackets, LateReadsDoNotLowerTheCount) {
+  EXPECT_EQ(count_proxy_packets(2000, 10, 1), 20'000);
+  EXPECT_EQ(count_proxy_packets(2000, 2, 5), 20'000);
+  EXPECT_EQ(count_proxy_packets(2000, 1, 10), 20'000);
+  EXPECT_EQ(count_proxy_packets(2000, 1, 30), 40'000);
+}
+
+TEST(ProxyPackets, BusyConnectionsCountOnlyTheirReads) {
+  EXPECT_EQ(count_proxy_packets(8, 200, 100), 1600);
+  EXPECT_EQ(count_proxy_packets(100, 25, 2), 2500);
+}
+
+TEST(ProxyPackets, OtherNodesAddNone) {
+  CoalescingCounter counter;
+  counter.record_arrival(1, 0, Instant());
+  counter.record_transactions(1, 10);
+  EXPECT_EQ(counter.get_hidden_packet_count(), 0);
 }
 
 TEST_F(RoleDemandTest, CountsFallOnlyAfterTheRetention) {
@@ -321,6 +378,56 @@ TEST_F(BusyLogs, GroupsGrowWithTheLoadAndShrinkAfterIt) {
   get_world().run_for(90s);
   EXPECT_EQ(count_groups(), 1);
   EXPECT_EQ(recovery_count, 2);
+}
+
+// Eight clients each start 20 transactions a second, and a proxy's limit is 100 packets a second.
+class SaturatedProxy : public simulator::ClusterFixture {
+ protected:
+  static Task<> commit_value(Database& database, Bytes key) {
+    Transaction transaction(database);
+    std::ignore = co_await transaction.get_read_version();
+    transaction.set(key, "value");
+    std::ignore = co_await transaction.commit();
+  }
+
+  static Task<> run_client(simulator::Process& process, Database& database) {
+    for (uint64_t index = 0;; ++index) {
+      process.spawn(commit_value(database, fmt::format("{}/{}", process.get_name(), index)));
+      co_await sleep_for(50ms);
+    }
+  }
+
+  // The first node of `role` reads its sockets five times a second. Returns the final role count.
+  size_t run_load(RoleKind role) {
+    simulator::ClusterOptions options;
+    options.machines.assign(9, {simulator::kStatelessOnly});
+    options.machines.insert(options.machines.end(), 3, {simulator::kLogOnly});
+    options.machines.insert(options.machines.end(), 3, {simulator::kStorageOnly});
+    options.roles.controller->proxy_packets_per_second = 100;
+    options.roles.controller->min_failure_timeout = options.roles.controller->max_failure_timeout;
+    start_cluster(options);
+    simulator::Process& node = cluster->find_role(role);
+    for (int index = 0; index < 8; ++index) {
+      simulator::Process& client = get_world().add_process(fmt::format("writer{}", index));
+      client.spawn(run_client(client, cluster->open_database(client)));
+    }
+    for (Duration elapsed{}; elapsed < 16s; elapsed += 200ms) {
+      node.pause();
+      get_world().run_for(195ms);
+      node.resume();
+      get_world().run_for(5ms);
+    }
+    return cluster->find_roles(role).size();
+  }
+};
+
+TEST_F(SaturatedProxy, CommitProxiesGrowInOneRecovery) {
+  EXPECT_GE(run_load(RoleKind::commit_proxy), 2);
+  EXPECT_EQ(recovery_count, 1);
+}
+
+TEST_F(SaturatedProxy, ReadVersionProxiesGrow) {
+  EXPECT_GE(run_load(RoleKind::read_version_proxy), 2);
 }
 
 using BusyCommitNode = simulator::ClusterFixture;

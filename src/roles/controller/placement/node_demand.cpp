@@ -19,13 +19,32 @@ void NodeDemand::advance_clock(Duration now) {
 
 void NodeDemand::adopt_excess_load() {
   if (excess_loads_.size() < 2) return;
+  low_load_.reset();
   const double sustained_load = std::ranges::min(std::exchange(excess_loads_, {}));
   node_count_ = static_cast<uint32_t>(std::ceil(kHeadroomFactor * sustained_load));
   last_needed_time_ = sample_time_;
 }
 
+// The report of a saturated node may be late, which moves its work to the next sample. A low sample
+// therefore ends the excess only if its mean with the next one is low too.
+void NodeDemand::update_excess_loads(double load) {
+  if (const std::optional<double> low_load = std::exchange(low_load_, std::nullopt)) {
+    const double mean_load = (*low_load + load) / 2;
+    if (mean_load > node_count_) {
+      excess_loads_.insert(excess_loads_.end(), 2, mean_load);
+      return;
+    }
+    excess_loads_.clear();
+  }
+  if (load > node_count_) {
+    excess_loads_.push_back(load);
+  } else if (!excess_loads_.empty()) {
+    low_load_ = load;
+  }
+}
+
 void NodeDemand::record_sample(double load) {
-  load > node_count_ ? excess_loads_.push_back(load) : excess_loads_.clear();
+  update_excess_loads(load);
   if (excess_loads_.size() >= growth_sample_count_) adopt_excess_load();
 
   const uint32_t reduced_count = (node_count_ + 1) / 2;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "roles/controller/controller.h"
@@ -29,6 +30,7 @@ class NodeDemand {
  private:
   // `load` is in nodes.
   void record_sample(double load);
+  void update_excess_loads(double load);
 
   const ControllerOptions& options_;
   uint32_t growth_sample_count_;
@@ -36,6 +38,7 @@ class NodeDemand {
   double work_seconds_ = 0;
   Duration sample_time_{};
   std::vector<double> excess_loads_;  // Of the latest samples, if above node_count_.
+  std::optional<double> low_load_;    // Of the last sample, if it has interrupted `excess_loads_`.
   Duration last_needed_time_{};
 };
 
