@@ -88,7 +88,16 @@ Task<Status> Attempt::prepare_reads() {
 
 ReadContext Attempt::get_read_context() const {
   CIRRUS_ASSERT(is_prepared());
-  return {tenant_->id, *read_version_, !is_version_set_};
+  // The delays of a long chain of dependent reads would add up.
+  constexpr uint64_t kMaxDelayedReadCount = 4;
+  const Duration tolerated_delay =
+      served_request_count_ < kMaxDelayedReadCount && !follows_conflict_
+          ? context_.read_versions.get_pacer().get_tolerated_delay(context_.runtime.get_time()) / 2
+          : Duration();
+  return {.tenant = tenant_->id,
+          .version = *read_version_,
+          .is_known_committed = !is_version_set_,
+          .tolerated_delay_microseconds = static_cast<uint32_t>(tolerated_delay / 1us)};
 }
 
 Claims& Attempt::get_claims() {

@@ -31,10 +31,13 @@ ReadContext make_speculative_context(const DatabaseContext& database, const Tena
           .tolerated_delay_microseconds = static_cast<uint32_t>(tolerated_delay / 1us)};
 }
 
-// Such a read waits neither in its node nor, as a reply, in the client.
+// The reply to a read that may not wait in its node must not wait in the client either.
 ReadContext make_exact_context(Attempt& attempt) {
-  attempt.get_context().runtime.tolerate_client_input_delay(0s);
-  return attempt.get_read_context();
+  const ReadContext context = attempt.get_read_context();
+  if (context.tolerated_delay_microseconds == 0) {
+    attempt.get_context().runtime.tolerate_client_input_delay(0s);
+  }
+  return context;
 }
 
 // Whether read `index` is certain to have the same result at both committed versions.
