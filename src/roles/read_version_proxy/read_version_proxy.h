@@ -17,7 +17,7 @@ struct ReadVersionProxyOptions {
   // bounds this proxy's request rate. The limit is `max_request_interval`, or a batch's latency if
   // higher.
   Duration request_interval_per_connection = 100us;
-  Duration max_request_interval = 3ms;
+  Duration max_request_interval = 5ms;
   size_t max_batches_in_flight = 16;
   // Above this rate, a proxy with more than its share of the requests redirects some clients.
   double min_balanced_requests_per_second = 2000;
