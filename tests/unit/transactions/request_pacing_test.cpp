@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <set>
 
-#include "protocol/proxy_messages.h"
-#include "roles/read_version_proxy/read_version_proxy.h"
+#include "protocol/storage_messages.h"
 #include "simulator/cluster/message_tap.h"
 #include "simulator/simulated_cluster.h"
 
@@ -51,7 +51,6 @@ class RequestPacing : public testing::Test {
 
   ClusterOptions make_options() {
     ClusterOptions options{.configuration = {.read_version_proxy_count = 1}, .tap = &tap_};
-    options.roles.read_version_proxy->max_request_interval = 5ms;
     options.world.network.min_latency = 300us;
     options.world.network.max_latency = 500us;
     return options;
@@ -137,6 +136,33 @@ TEST_F(RequestPacing, RepliesWaitForOtherWakeUpsOnlyInAPacedClient) {
   measure_counts();
   EXPECT_GT(measure_delayed_share(open_loop), 0.5);
   EXPECT_EQ(measure_delayed_share(closed_loop), 0);
+}
+
+Task<> read_keys_in_sequence(Database& database, int key_count) {
+  Transaction transaction(database);
+  for (int index = 0; index < key_count; ++index) {
+    const Bytes key = fmt::format("sequence/{}", index);
+    const auto value = co_await transaction.get(key);
+    EXPECT_TRUE(value.is_ok());
+  }
+}
+
+TEST_F(RequestPacing, OnlyTheFirstFourReadsOfASequenceTolerateADelay) {
+  std::set<Bytes> tolerant_keys;
+  tap_.subscribe<GetValueRequest>(TapPoint::request_sent, [&](const auto& call) {
+    const GetValueRequest request = call.decode_request();
+    if (request.key.starts_with("sequence/") && request.context.tolerated_delay_microseconds > 0) {
+      tolerant_keys.insert(request.key);
+    }
+  });
+  start_other_clients();
+  Process& client = add_client();
+  Database& database = open_database(client);
+  client.spawn(run_open_loop(database, 800, counts_[client.get_index()]));
+  measure_counts();
+  world_.run(client, read_keys_in_sequence(database, 8));
+  EXPECT_EQ(tolerant_keys,
+            (std::set<Bytes>{"sequence/0", "sequence/1", "sequence/2", "sequence/3"}));
 }
 
 // The proxy's batches are the same for all three clients.
