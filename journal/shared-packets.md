@@ -45,22 +45,33 @@ Commits do not wait. They could share a packet only where both proxies run in on
 **The guess was a gain of 20%, and it is 6%.** The segments fell by a third, but a client that gets fewer of them sleeps more often, so more of the remaining sends pay for a wake-up.
 That interrupt still took 24% of the stateless node and 12% of storage. The stateless node probably spent its saved time on more read version batches, which the logs paid for.
 
-Later runs, with the ticks of the proxies too, had a writing p99 of 20 to 44 ms. So the interval is now at most 3 ms on a fast network, and dependent reads tolerate no delay.
+Later runs, with the ticks of the proxies too and some steal on the host, had a writing p99 of 25 to 44 ms. Commits bdff69e7 and 39786c37 therefore took the tolerance from dependent reads, and limited the interval to 3 ms.
+Both were undone without a measurement of their own. Each dependent read then also ended the client's deferral of its wake-ups for 10 ms, and the best run below had the earlier settings.
+
+These ran at 35,000/s, each change alone on one parent. Steal on the host spoiled all runs but one of each variant, and all three of the parent. **So the table ranks nothing reliably.**
+
+| Variant | Commits for each server core in that run | p99 (ms) | The two spoiled runs | Verdict |
+|---|---|---|---|---|
+| The parent, 7a349587 | 10,008 | 248/266 | 10,156; 9,818 | |
+| A paced client sleeps 1.2 ms between all its turns | 10,993 | 13/21 | 9,918; 10,753 | The last row is better, and does not delay the application's calls. |
+| An interval of 8 ms | 11,052 | 16/24 | 9,326; 10,342 | 2.4 segments, but above the p99 |
+| All reads of a batch go to one replica | 10,853 | 17/25 | 9,451; 9,537 | 2.4 segments, but each node would have to cache all keys. |
+| Replies wait for the client's next wake-up, up to half of the interval; the proxies defer theirs too | 11,785 | 12/19 | 9,851; 9,973 | Kept |
 
 ## Costs
 
-Simulated, with hops of 0.3 to 0.5 ms, beside 48 other clients, and with an interval of 3 ms. Each cell is one client's rate with pacing as a percentage of that without, in one run.
+Simulated, with hops of 0.3 to 0.5 ms, beside 48 other clients, and with an interval of 5 ms. Each cell is one client's rate with pacing as a percentage of that without, in one run.
 
 | Threads | No think time | 2 ms | 8 ms | 32 ms |
 |---|---|---|---|---|
-| 1 | 100 | 100 | 100 | 100 |
-| 4 | 100 | 99 | 98 | 100 |
-| 8 | 100 | 94 | 94 | 98 |
-| 16 | 100 | 108 | 90 | 99 |
-| 64 | 101 | 110 | 104 | 96 |
+| 1 | 100 | 100 | 99 | 100 |
+| 4 | 100 | 100 | 101 | 100 |
+| 8 | 100 | 95 | 88 | 98 |
+| 16 | 100 | 108 | 85 | 93 |
+| 64 | 100 | 111 | 103 | 94 |
 
-A closed loop with think time looks like an open one, and loses up to 10%. Where it gains, it had waited for the limit of two requests in flight.
-Rewrites of one key gave 386 commits/s without pacing and 384 with it, and those of 50 keys 16,558 and 16,559.
+A closed loop with think time looks like an open one, and loses up to 15%; with an interval of 3 ms it lost up to 10%. Where it gains, it had probably waited for the limit of two requests in flight.
+Rewrites of one key gave 383 commits/s without pacing and 382 with it, and those of 50 keys 16,555 and 16,577. The simulator does not defer a client's wake-ups, so these figures omit that cost.
 A sequential loop in the same process as an open loop waits with it.
 
 ## The fleet's packets
