@@ -286,3 +286,18 @@ The fleet has 598 cores, so a minute costs 10 core-hours. The plan allows 480.
 | Highest rate | 4 | 598 | 40 |
 | Restore, without client machines | 7.5 | 342 | 43 |
 | **Total** | | | **434** |
+
+## The third run
+
+[Its tables](where-the-time-goes.md#third-run-commit-448877ee) have the goals. It took 368 core-hours, and the rehearsal on 25 machines 4.2.
+
+- **The rehearsals could not show the one collapse.** It needs about 2,000 clients on a cluster that has just restarted with one commit proxy. The second run had inherited 16 proxies from its load.
+  The fix came 13 minutes later, so the same cluster confirmed it.
+- **Wrong guess: the resolver limits the rate.** Its node answered last in 93% of the confirmations at 548,000/s, but three resolvers gave only 577,000/s. The clients' transactions in flight then waited at storage instead.
+- The one run of 5 minutes met the latency goal, and a later one of 45 s missed it. Both are reported, because the hosts decide much of the p99.
+- `backup status` listed no window, and no error, in four samples that each overlapped a recovery. The window existed before and after.
+- The S3 store was one SeaweedFS master and filer, twelve volume servers and eleven gateways. Each machine chose a gateway through `http_proxy`, so all used one endpoint name.
+- Mistakes of the method:
+  - A full build of the newest commit took over 18 minutes on the shared machine, so an older one loaded the data.
+  - The client machines derived a run's start from their own clocks, rounded to 5 s, so a few began 3 to 5 s apart in three runs. At the highest rate, that shortens the full load from 90 to 85 s.
+  - The collapsed proxy did not answer the status, so its packet count is lost. The collected logs keep 3,000 events of a kind for each node, so the count of failed handshakes is a lower bound.

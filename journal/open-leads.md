@@ -36,6 +36,8 @@ otherwise. Paths are below `src/`.
 - A blocked connection together with a restart of the controller stopped commits for 5.1 s in 1 of 72 simulated runs. The fleet's recovery for a resolver that seemed silent is not explained.
 - Once, at a load average near 60, `status` said `NOT fully replicated` within 0.3 s after it had said `fully replicated`, just after a generation retired. The problem's text was lost, and 12 tries
   did not repeat it. `test_cluster_spreads_after_a_restart_with_labels` assumed that two calls agree; it now checks the text of a call that reports full replication. No second model has reviewed that.
+- On the fleet, the loss of an availability zone saturated 13 storage machines with abandoned TLS handshakes, and the p99 reached 19 s. Two recoveries there were for links that worked again within 0.1 s
+  (both [seen](where-the-time-goes.md#third-run-commit-448877ee), without a reproducer).
 
 ## Failing seeds
 

@@ -5,14 +5,14 @@ and [fleet.md](fleet.md#version-040-with-500-gb-the-questions) what each run led
 
 | Machines | Cores each | Processes |
 |---|---|---|
-| 60 storage | 3 | 300 nodes with 522 GB, and 0.5 GB of page cache on each machine. `--memory` was 384 MiB in the first run and 448 MiB in the second, so the data is 3.5 and 3 times the memory. |
+| 60 storage | 3 | 300 nodes with 522 GB, and 0.5 GB of page cache on each machine. `--memory` was 384 MiB in the first run and 448 MiB in the others, so the data is 3.5 and 3 times the memory. |
 | 17 log | 2 | One each, on a disk of 8 GiB |
 | 32 stateless | 3 | One each |
 | 64 client | 4 | 1,984, through `libfdb_c.so`, with 64 transactions in flight in each. Twelve of the machines load the data. |
 | 12 for S3, and 2 for commands | 2; 4 | |
 
 They are AMD EPYC virtual machines on shared hosts, and differ in speed by up to a factor of two. Their traffic passes through a user-space tunnel on their own
-cores. An idle round trip takes 3 ms, and no delay was added between availability zones.
+cores. An idle round trip takes 2 to 3 ms, and no delay was added between availability zones.
 
 ## First run: commit 8a2bc557
 
@@ -195,3 +195,104 @@ With 5 commit proxies, 24 read version proxies, 3 log groups, no backup and no `
 | The slowest clients set the p99. | The best client machine had a read-only p99 of 270 ms, and the worst 11.7 s. That one had 58% steal when it was next examined. |
 | **The backup does not keep up at 250,000/s.** | Its lag was 8 to 20 s from the start, and over 50 s after the two recoveries. The window ended after 146 s of that load, and each new pass was ended by another gap. A manifest waits for the slowest of six workers, each of which reads 16 streams in sequence; one had 43% steal. On a disk of 8 GiB, the logs hold nothing for a backup beyond about 540 MB, which they had reached. |
 | **The return of an availability zone stopped commits for 7.1 s.** | Three seconds after the partition ended, a node of another zone was found cut off from other roles. Recruitments then failed for the same reason, and five controllers resigned, from generation 30 to 42. The cause is unknown. A guess is that the reconnections of all clients delayed the pings. The first run, at half the load, had no such outage. |
+
+## Third run: commit 448877ee
+
+Commit 4a4cb4d6 loaded the data, and f654becc wrote the first snapshot pass. All servers then restarted as 448877ee. For the last three measurements they restarted as 6d52eebb; those are marked.
+The layout, the data and `--memory` are those of the second run, which this one differs from in four ways:
+
+- **The hosts were quieter.** At 250,000/s, steal was 5 to 8% against 13 to 18%, and a round trip 2 to 3 ms against 4 to 6. So the two runs do not time the changes between the commits.
+- The first attempt at 250,000/s collapsed with automatic counts. The measurement had 10 configured commit proxies; the count was automatic again from the faults on, and stayed at 10.
+- One log was lost instead of five, the destroyed machine was not replaced, and the highest rate ran for 90 s instead of 3 minutes.
+- The restore had 16 configured commit proxies, and an S3 gateway on the second machine for commands. As before, it ran without other load and after the backup had been stopped.
+
+No answer was wrong in 234 million measured transactions. The audit of the 19 million writes of the fault run passed, and all 41,525 recorded commits were present afterwards. No process crashed.
+**The backup kept one window through everything,** two restarts of all servers included, and its lag never exceeded 4.6 s.
+
+### Goals
+
+| Run | Goal | Result |
+|---|---|---|
+| 250,000/s for 5 minutes beside `hot-range` | p99 of 200 ms read-only and 350 ms writing on the median client machine; no recovery | **Met: 84 and 242 ms,** and no recovery. Over all clients the p99 was 158 and 356 ms. The backup's lag was 1.2 s, and at most 2.2. The servers used 51 cores, and `hot-range` had 402 commits/s. |
+| The same for 45 s, at 6d52eebb, with automatic counts | The same | **Missed: 172 and 508 ms, with one recovery** for a link that worked again at once. One log's machine had 51% steal, and the mean logging took 55 ms instead of 27. |
+| A sudden 250,000/s after a restart of all servers | The counts follow the load | **Collapsed** to 23,000-60,000/s for 50 s, because [one commit proxy got no second](bugs/bug-saturated-proxy-gets-no-second.md). At 6d52eebb it had 5 proxies after 8 s and 10 after 20 s, and no backlog after 16 s. |
+| A log machine loses power | Commits resume within 1 s, and 90% of the rate 1 s later | Met: the gap was 0.90 s, or 1.14 s for half of the clients, and the next second had the full rate. The failure timeout took 0.8 s of that. The machine's return cost a second recovery, with a gap of 0.08 s. |
+| A storage machine is destroyed | No outage; p99 at most doubles | No outage and no recovery. During the copies, the p99 of a second on the median client machine was at most 131 and 232 ms, against about 80 and 120 ms before the faults. Just after the loss, one second had **245 and 348 ms**. |
+| An availability zone with the controller is cut off for a minute | Commits resume within 2 s; nothing is lost | Met: the gap was 1.03 s, and **0.15 s after the return**. But the rate was 59 to 85% for 9 s, and **the p99 rose to 19 s** before the backlog ended after 33 s. After the return it reached 3 s, and was normal after 15 s. |
+| The busiest tenant is restored to a moment 10 s into that partition | It equals the record | Met (6d52eebb): the first 14,534 of 21,294 recorded commits, no later one, and 30 sampled ranges of 500 rows. The other rows were not compared. |
+| The rate of that restore | At least half of the bulk load's 457 MB/s | **Missed: 130 MB/s,** which is 3.5 times below the load, and 3.5 times the second run's. |
+| 1,000,000/s offered | 700,000/s complete | **Missed: 548,000/s,** without a recovery, and with a backup lag of at most 2.4 s. With three configured resolvers, 6d52eebb completed 577,000/s for 45 s. |
+
+### Phases
+
+| Phase (s) | Half | 90% | Last | Limit | How the limit is counted | Why the last were last |
+|---|---|---|---|---|---|---|
+| Start of a machine's nodes, until they listen | 0.1 | 0.2 | 0.3 | | | `create` then took 1.6 s. After each restart of all servers, the recovery ended within 1.2 s. |
+| Load of 175 GB, by client machine | 379 | 381 | 383 | 230 | The 15 logs took 457 MB/s with 55% of their CPU, and 93% is not stolen. | No tail: all wait for the same proxies. Two recoveries moved roles off slow machines. |
+| Settle | 0 | 0 | 0 | 0 | | No shard was moving at the first status, 6 s after the load. |
+| First snapshot pass of 149 GB, by bytes | 114 | 195 | 220 | 165 | The S3 machines took 700 MB/s with 67% of their CPU, and 87% is not stolen. | The last 3% took 13 s instead of 190. Two S3 machines had 30 and 38% steal. With one commit proxy, about 29 nodes were free to be workers. |
+| Clients' cache warm-up | 13.8 | 19.7 | 22.7 | 6 | As in the first run | Not examined |
+| Run at 250,000/s: the end of the transactions in flight | 0.2 | 0.2 | 0.2 | | | `hot-range` needed 36 s for its 2,000 clients. |
+| Rebuild of a destroyed machine, by node | 62 | 87 | 87 | 44 | As in the first run | A slower source, with 47% steal. It sent 40 MB/s, and the others 76 to 114. |
+| Audit of 19 million writes | 39 | 50 | 84 | 14 | As in the first run | A slower machine, with 42% steal |
+| Restore of the largest tenant, 20.9 GB, by bytes | 75 | 129 | 161 | 46 | The bulk load's rate | The first 15 s ran at 72 MB/s, and the next 108 s at 161. The last 2.4 GB, probably the mutations, ran at 63. |
+
+The highest rate is **2.6 times below** the limit of 1,400,000/s. At that rate a transaction took 100 µs in the storage process, instead of 150.
+It took 2.5 packets on a storage machine's outer interface, which the tables count, and 3.8 inside the tunnel, which merges some. The earlier runs did not record which of the two they counted.
+
+### Single requests
+
+Both rates had 10 commit proxies, 19 read version proxies and one resolver, with 4 and 5 log groups. The bold rows cover all clients, and the clients' rows are from 16 extra processes. All rows cover the whole run.
+At 548,000/s the clients' latencies are those of their backlog.
+
+| Stage (ms) | p50 at 250,000/s | p99 | Limit | p50 at 548,000/s | p99 |
+|---|---|---|---|---|---|
+| **Read-only transaction** | **18** | **158** | 6 | | |
+| **Writing transaction** | **60** | **356** | 14 | | |
+| Client: read version | 13 | 69 | 6 | | |
+| Proxy: queue | 1.6 | 7.5 | | 2.4 | 7.8 |
+| Proxy: confirmation | 6.7 | 40 | 3 | 21 | 126 |
+| Client: read | 4.2 | 35 | 3 | | |
+| Storage: a read that misses the memory, which half of them do | 1.7 | 15 | 0.3 | 4.7 | 237 |
+| Client: commit | 38 | 174 | 11 | | |
+| Proxy: queue | 2.2 | 54 | | 8.2 | 226 |
+| Proxy: version and verdicts | 6.7 | 56 | 3 | 42 | 215 |
+| Proxy: logging | 24 | 114 | 5 | 73 | 248 |
+| Log: wait for earlier versions | 2.2 | 28 | | 5.2 | 104 |
+| Log: sync | 0.8 | 7.2 | | 1.3 | 13 |
+
+At 250,000/s, 2% of the first reads were repeated, and 301,000 reads/s reached storage.
+
+### Machines
+
+| Phase | Role | Computing | Sending | I/O wait | Steal | Idle | Disk busy | Packets/s | Round trip (ms) | Idle time is a wait for |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Load | Client | 3 | 9 | 0 | 4 | 85 | 0 | 3,400 | 1.6 | Commits |
+| | Stateless | 4 | 16 | 0 | 5 | 75 | 0 | 5,700 | 1.6 | Logs |
+| | Log | 9 | 40 | 2 | 7 | 42 | 10 | 7,100 | 2.2 | Proxies |
+| | Storage | 11 | 19 | 3 | 5 | 61 | 22 | 1,900 | 1.7 | Logs |
+| Snapshot pass | Stateless | 7 | 12 | 0 | 3 | 78 | 0 | 2,600 | 1.8 | S3, whose machines were 20% idle |
+| | Storage | 2 | 6 | 0 | 4 | 87 | 3 | 1,500 | 2.0 | Workers |
+| 250,000/s | Client | 16 | 42 | 0 | 8 | 34 | 0 | 23,200 | 2.9 | Arrivals |
+| | Stateless | 7 | 38 | 0 | 6 | 49 | 0 | 18,000 | 2.1 | Requests, and the slowest proxy or log |
+| | Log | 5 | 29 | 2 | 5 | 59 | 7 | 4,800 | 1.8 | Batches; five of the 17 were spare |
+| | Storage | 12 | 40 | 0 | 8 | 40 | 21 | 10,400 | 2.2 | Requests |
+| Rebuild | Storage | 13 | 43 | 0 | 9 | 35 | 25 | 10,800 | 3.7 | Requests |
+| 548,000/s | Client | 20 | 44 | 0 | 10 | 26 | 0 | 30,900 | 9.7 | Replies |
+| | Stateless | 7 | 30 | 0 | 6 | 57 | 0 | 12,000 | 3.0 | The sequencer's node |
+| | Log | 5 | 26 | 2 | 6 | 61 | 5 | 4,000 | 2.7 | Batches |
+| | Storage | 19 | 52 | 0 | 13 | 16 | 33 | 23,500 | 7.6 | Little: at least seven were at most 6% idle |
+| 577,000/s, three resolvers | Client | 23 | 48 | 0 | 12 | 17 | 0 | 34,200 | 10.6 | Replies |
+| | Storage | 19 | 54 | 0 | 15 | 11 | 34 | 25,000 | 8.1 | Little: these machines are full |
+| Restore | Storage | 5 | 7 | 0 | 3 | 86 | 4 | 1,100 | 2.1 | The command, whose machine was 31% idle |
+
+### What stands in the way
+
+| Obstacle | Evidence |
+|---|---|
+| **Sending at storage limits the rate.** | At 548,000/s it takes 168 µs of a storage machine for each transaction, and computing 61 µs. Without any idle time, those machines would reach about 670,000/s. So 700,000/s needs fewer packets and disk reads, not only an even load. |
+| One resolver is a second limit, just below the first. | Its node used 0.87 cores, under the 0.9 that add one, and answered last in 93% of the confirmations. Three resolvers cut the mean confirmation from 29 to 8 ms, and the verdicts from 49 to 19 ms, but gained only 5% of the rate. That run also had another commit. |
+| **A restore passes through one machine.** | At 161 MB/s the command used 1.3 of 4 cores and 490 MB, and the tunnel and the kernel as many cores. The servers were 64 to 86% idle. The bulk load had twelve machines at 38 MB/s each. It was not determined whether the command's event loop or its tunnel is the limit. |
+| **The loss of an availability zone causes a storm of handshakes.** | In the 20 s after the cut, over 63,000 connections were closed during their handshake, nearly all at 13 of the 39 remaining storage machines. Those were at most 7% idle, and a client machine retransmitted 1,800 segments/s instead of 36. Another 28,000 followed the return. A guess is that all clients connect to another replica of the busiest teams at once, time out, and connect again. |
+| Slow machines set the p99. | The best client machine had a read-only p99 of 71 ms, and the worst 7.5 s, with 46% steal. Logging takes 24 ms for a sync of 0.8 ms, and twice that with one slow log machine among twelve. |
+| A link that is silent once still ends a generation. | Two recoveries in 16 minutes of load were for a node that was "cut off from other roles", and the controller found every link working within 0.1 s. One came 4 s after a load began. Commits paused for up to 0.7 s for half of the clients. |

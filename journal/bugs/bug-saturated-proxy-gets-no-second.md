@@ -11,4 +11,5 @@
   A saturated proxy with fewer connections still depends on its reads and its CPU time.
 - **Not shown:** that this was the fleet's only cause, because its packet counts were not kept. The recovery after 7.7 s would have adopted two high samples and added no proxy, so the signal was low then.
   Growth is exempt from the budget of improvements, and 4a4cb4d6 changed only upper bounds and inherited counts. Growth still waits while the larger placement has a higher sum of penalties.
+- **On the fleet:** At 6d52eebb, the same restart and load had five commit proxies after 8 s and ten after 20 s. The backlog ended after 16 s, with a p99 of up to 12 s until then.
 - **Tests:** `SaturatedProxy.*`, `RoleDemandTest.LateReportsDoNotInterruptASustainedLoad`, `ProxyPackets.*`.
