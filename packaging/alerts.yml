@@ -151,8 +151,9 @@ groups:
           summary: The backup writes nothing until it is started again. `cirruskv status` shows why.
 
       - alert: CirrusKVBackupStopped
-        # Only a cluster that has had a backup is expected to have one.
-        expr: count(present_over_time(cirruskv_backup_window_open[30d])) unless count(cirruskv_backup_window_open)
+        # Only a cluster that has had a backup is expected to have one. A manager that has not
+        # read the store yet omits window_open, but exports failing.
+        expr: count(present_over_time(cirruskv_backup_window_open[30d])) unless count(cirruskv_backup_window_open or cirruskv_backup_failing)
         for: 15m
         labels: { severity: warning }
         annotations:

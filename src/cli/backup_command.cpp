@@ -67,7 +67,7 @@ bool are_windows_unknown(const BackupProgress& progress) {
 
 void print_windows(const BackupProgress& progress) {
   if (!are_windows_unknown(progress)) return print_windows(progress.windows);
-  fmt::print("Restorable: unknown, because the store has not answered\n");
+  fmt::print("Restorable: unknown, because the backup manager has not read the store yet\n");
 }
 
 void print_retention(const BackupConfiguration& configuration) {
@@ -118,6 +118,7 @@ Json convert_status(const BackupStatus& status) {
   const std::optional<BackupConfiguration>& configuration = status.configuration;
   const BackupProgress& progress = status.progress;
   Json result = convert_windows(progress.windows, progress.lag);
+  result["windows_known"] = !are_windows_unknown(progress);
   result["running"] = configuration.has_value() && !progress.is_suspended;
   result["suspended"] = progress.is_suspended;
   result["url"] = configuration ? Json(configuration->get_url()) : Json();

@@ -129,6 +129,16 @@ tests:
         eval_time: 25m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: a backup with unknown windows is failing, not stopped
+    interval: 1m
+    input_series:
+      - { series: 'cirruskv_backup_window_open{instance="a"}', values: 1x5 stale }
+      - { series: 'cirruskv_backup_failing{instance="b"}', values: _x5 1x25 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname=~"CirrusKVBackup.*",alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{alertname="CirrusKVBackupFailing"}', value: 1 }]
+
   - name: a cluster without a controller is unavailable
     interval: 1m
     input_series:

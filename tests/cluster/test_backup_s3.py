@@ -186,6 +186,8 @@ def test_restart_while_the_server_hangs_reports_a_lower_bound_of_the_lag(small_c
         wait_until(lambda: get_backup_status(small_cluster)["lag_seconds"] > 1, "a lag")
         output = small_cluster.run("backup", "status").stdout
         assert "Restorable: unknown" in output and "Lag: at least" in output
+        status = get_backup_status(small_cluster)
+        assert not status["windows_known"] and status["error"] is not None
     finally:
         is_released.set()
     wait_until(lambda: get_backup_status(small_cluster)["windows"], "the windows")

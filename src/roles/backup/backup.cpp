@@ -10,6 +10,7 @@ namespace backup {
 namespace {
 
 constexpr Duration kProbeTimeout = 25s;
+constexpr Duration kProgressPollInterval = 10ms;
 
 Task<Status> probe_store(Runtime& runtime, BackupDestination destination) {
   const Result<Repository> repository =
@@ -58,10 +59,16 @@ class Host final : public BackupHost {
     manager_ = std::make_unique<Manager>(context_, options_, configuration);
   }
 
-  Result<BackupProgress> handle_get_progress(const BackupProgressRequest& /*request*/) {
-    update_manager();
-    if (manager_ == nullptr) return make_error(ErrorCode::unavailable, "the manager has moved");
-    return manager_->get_progress();
+  // A reply has either the windows, or an error that says why they are unknown.
+  Task<Result<BackupProgress>> handle_get_progress(BackupProgressRequest /*request*/) {
+    for (;; co_await sleep_for(kProgressPollInterval)) {
+      update_manager();
+      if (manager_ == nullptr) {
+        co_return make_error(ErrorCode::unavailable, "the manager has moved");
+      }
+      BackupProgress progress = manager_->get_progress();
+      if (manager_->has_read_store() || progress.error.has_value()) co_return progress;
+    }
   }
 
   Task<Result<rpc::Empty>> handle_probe_store(ProbeBackupStoreRequest request) {

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kSuspendedReadInterval = 5s;
 constexpr Duration kOldestCheckTimeout = 2s;
+// A progress request waits up to this long, which is half of the request timeout of `status`.
+constexpr Duration kFirstReadTimeout = 500ms;
 
 // Whether `newest` is `known`, or its successor from a write that has seemed to fail.
 bool is_continuation(const std::optional<Manifest>& known, std::optional<Manifest> newest) {
@@ -134,9 +136,18 @@ BackupProgress Manager::get_progress() const {
                                 "the cluster is slow or does not answer",
                                 to_seconds(stall_duration));
   }
+  if (has_read_store_) {
+    if (context_.manifest.has_value()) add_windows(progress);
+    return progress;
+  }
   // The windows are unknown. The lag is at least the age of this manager, so its alert can fire.
-  if (!has_read_store_) progress.lag = stall_duration;
-  if (has_read_store_ && context_.manifest.has_value()) add_windows(progress);
+  progress.lag = stall_duration;
+  if (!progress.error.has_value() && stall_duration >= kFirstReadTimeout) {
+    progress.error = make_error(ErrorCode::unavailable,
+                                "the backup manager started {:.1f} s ago and is still reading the "
+                                "store, so the restorable windows are unknown",
+                                to_seconds(stall_duration));
+  }
   return progress;
 }
 
@@ -179,10 +190,12 @@ RoleHealth Manager::get_health() const {
 std::vector<Metric> Manager::get_metrics() const {
   const BackupProgress progress = get_progress();
   std::vector<Metric> metrics{
-      make_metric("window_open", progress.is_window_open),
       make_metric("failing", progress.error.has_value() && !progress.is_suspended),
-      make_metric("suspended", progress.is_suspended),
-      make_metric("snapshot_bytes", progress.snapshot_bytes.value_or(0))};
+      make_metric("suspended", progress.is_suspended)};
+  if (has_read_store_) {
+    metrics.push_back(make_metric("window_open", progress.is_window_open));
+    metrics.push_back(make_metric("snapshot_bytes", progress.snapshot_bytes.value_or(0)));
+  }
   if (progress.lag.has_value()) metrics.push_back({"lag_seconds", to_seconds(*progress.lag)});
   return metrics;
 }

@@ -12,7 +12,9 @@ class Manager final : public Role {
   Manager(RoleContext context, const BackupOptions& options, BackupConfiguration configuration);
 
   const BackupConfiguration& get_configuration() const { return context_.configuration; }
+  // Until has_read_store(), the result has no windows, and soon has an error that says why.
   BackupProgress get_progress() const;
+  bool has_read_store() const { return has_read_store_; }
 
   RoleHealth get_health() const override;
   std::vector<Metric> get_metrics() const override;

@@ -1,5 +1,7 @@
 // A backup that cannot proceed never harms the cluster, and recovers by itself.
 
+#include "cluster/status/backup_problem.h"
+#include "protocol/node_messages.h"
 #include "roles/controller/controller.h"
 #include "simulator/faults/recovery_commands.h"
 #include "unit/backups/backup_fixture.h"
@@ -16,6 +18,22 @@ class BackupOutage : public BackupFixture {
     ASSERT_EQ(windows.size(), 2);
     for (const RestorableWindow& window : windows) check_window(window, 1);
     EXPECT_EQ(describe(restore_copy({windows[0].latest_version + 1})), "not_restorable");
+  }
+
+  bool has_backup_metric(std::string_view name) {
+    for (Process* node : cluster->get_nodes()) {
+      if (!node->is_running()) continue;
+      const Result<DescribeNodeReply> reply =
+          cluster->run(make_task<Result<DescribeNodeReply>>(cluster->get_transport().call(
+              {node->get_address(), kNodeService}, DescribeNodeRequest{})));
+      for (const RoleMetrics& role : reply->metrics) {
+        if (role.kind == RoleKind::backup &&
+            std::ranges::count(role.metrics, name, &Metric::name) > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 };
 
@@ -67,6 +85,45 @@ TEST_F(BackupOutage, AManagerThatCannotReadTheStoreReportsALowerBoundOfTheLag) {
   get_store().get_faults() = {};
   wait_for_current_window();
   EXPECT_LT(get_status().progress.lag.value(), 5s);
+}
+
+TEST_F(BackupOutage, TheStatusWaitsForANewManagerToReadTheStore) {
+  start_cluster();
+  start_backup();
+  get_store().get_faults().min_latency = get_store().get_faults().max_latency = 10ms;
+  cluster->find_role(RoleKind::backup).crash();
+  for (int index = 0; index < 200; ++index, run_for(10ms)) {
+    const BackupStatus status = get_status();
+    ASSERT_EQ(status.progress.windows.size(), 1) << index;
+    ASSERT_EQ(describe_backup_problem(status), std::nullopt) << index;
+  }
+}
+
+TEST_F(BackupOutage, ANewManagerWithASlowStoreReportsThatTheWindowsAreUnknown) {
+  start_cluster();
+  start_backup();
+  EXPECT_TRUE(has_backup_metric("window_open"));
+  get_store().get_faults().min_latency = get_store().get_faults().max_latency = 2s;
+  cluster->find_role(RoleKind::backup).crash();
+  const BackupStatus status = get_status();
+  ASSERT_TRUE(status.progress.windows.empty());
+  EXPECT_TRUE(status.progress.error.value_or(Error()).message.ends_with("windows are unknown"));
+  EXPECT_TRUE(describe_backup_problem(status).value_or("").starts_with(
+      "The state of the backup is unknown"));
+  EXPECT_TRUE(has_backup_metric("failing"));
+  EXPECT_FALSE(has_backup_metric("window_open"));
+
+  get_store().get_faults() = {};
+  wait_for_current_window();
+  EXPECT_FALSE(get_status().progress.error.has_value());
+}
+
+TEST(BackupProblem, ASnapshotPassIsAProblemOnlyIfNoWindowReachesTheLastManifest) {
+  BackupStatus status{
+      .progress = {.windows = {{.latest_version = 7}}, .snapshot_bytes = 1, .copied_version = 7}};
+  EXPECT_EQ(describe_backup_problem(status), std::nullopt);
+  status.progress.copied_version = 8;
+  EXPECT_TRUE(describe_backup_problem(status).has_value());
 }
 
 TEST_F(BackupOutage, ADeadStoreNeitherFillsALogNorSlowsACommit) {
