@@ -52,7 +52,7 @@ class Replay {
       for (DataObject& object : manifests.front().mutation_objects)
         pointers.push_back(&objects->emplace_back(std::move(object)));
     }
-    auto blocks = co_await find_blocks(repository_, std::move(pointers), get_tenants());
+    auto blocks = co_await find_blocks_while_applying(std::move(pointers));
     CIRRUS_CO_RETURN_IF_ERROR(blocks);
     std::erase_if(*blocks, [this](const LocatedBlock& block) {
       return block.entry.first_version > plan_.version;
@@ -107,6 +107,21 @@ class Replay {
   bool has_tenant_keys(const KeyRange& range) const {
     const auto tenant = std::ranges::lower_bound(get_tenants(), get_tenant_of_key(range.begin));
     return tenant != get_tenants().end() && make_absolute_key(*tenant, {}) < range.end;
+  }
+
+  // A slow read of the indexes of `objects` must not delay the writes of earlier reads.
+  Task<Result<std::vector<LocatedBlock>>> find_blocks_while_applying(
+      std::vector<const DataObject*> objects) {
+    std::optional<Result<std::vector<LocatedBlock>>> blocks;
+    TaskGroup lookup(repository_.get_runtime().get_scheduler());
+    lookup.spawn(store_result(find_blocks(repository_, std::move(objects), get_tenants()), blocks));
+    while (!blocks.has_value() && !reads_.empty()) {
+      const Status status = co_await apply_reads(reads_.size() - 1);
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
+    co_await lookup.join();
+    CIRRUS_ASSERT(blocks.has_value());
+    co_return *std::move(blocks);
   }
 
   Task<Status> read_pages(Read& read) const {
