@@ -295,7 +295,7 @@ The fleet has 598 cores, so a minute costs 10 core-hours. The plan allows 480.
   The fix came 13 minutes later, so the same cluster confirmed it.
 - **Wrong guess: the resolver limits the rate.** Its node answered last in 93% of the confirmations at 548,000/s, but three resolvers gave only 577,000/s. The clients' transactions in flight then waited at storage instead.
 - The one run of 5 minutes met the latency goal, and a later one of 45 s missed it. Both are reported, because the hosts decide much of the p99.
-- `backup status` listed no window, and no error, in four samples that each overlapped a recovery. The window existed before and after.
+- `backup status` listed no window, and no error, in four samples that each overlapped a recovery. The window existed before and after. Commit 3d16c038 reports those windows as unknown.
 - The S3 store was one SeaweedFS master and filer, twelve volume servers and eleven gateways. Each machine chose a gateway through `http_proxy`, so all used one endpoint name.
 - Mistakes of the method:
   - A full build of the newest commit took over 18 minutes on the shared machine, so an older one loaded the data.
