@@ -21,6 +21,7 @@ constexpr Duration kDescriptorRetryDelay = 1s;
 Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
   const Status status = co_await index_through(query.position);
   if (status.has_error(ErrorCode::stream_trimmed) && query.streams.modulus == 0) {
+    query.end_version = std::min(query.end_version, get_trimmed_version());
     std::optional<Result<EntryPage>> page = co_await spill_.read(query);
     if (page.has_value()) co_return *std::move(page);
   }

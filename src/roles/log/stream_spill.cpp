@@ -63,6 +63,8 @@ Task<Status> StreamSpill::append(std::vector<StreamId> streams, Version previous
                            files_.back().index.get_byte_count() >= options_.segment_bytes;
   const uint64_t number = is_new_file ? next_number_ : files_.back().number;
   const uint64_t offset = is_new_file ? 0 : files_.back().index.get_byte_count();
+  // Even a failed write may leave a new file, which supersedes the versions after its start.
+  if (is_new_file && !files_.empty()) files_.back().is_appendable = false;
   FrameBuilder builder = build_frame(is_new_file ? streams : std::vector<StreamId>(),
                                      previous_version, std::move(page));
   const Future<Result<FrameInfo>> write = runtime_.get_disk().run(
@@ -105,13 +107,20 @@ Task<Status> StreamSpill::trim(Version version) {
 Task<std::optional<Result<EntryPage>>> StreamSpill::read(EntryQuery query) {
   CIRRUS_ASSERT(query.streams.modulus == 0);
   co_await wait_until_loaded();
-  // A later file replaces the torn frame of an earlier one.
-  const auto file = std::find_if(files_.rbegin(), files_.rend(), [&](const SpillFile& candidate) {
-    return candidate.index.get_trimmed_version() <= query.position &&
-           query.position < candidate.index.get_last_version() &&
-           std::ranges::binary_search(candidate.streams, query.streams.remainder);
-  });
-  if (file == files_.rend()) co_return std::nullopt;
+  auto file = files_.rbegin();
+  for (; file != files_.rend(); ++file) {
+    if (file->index.is_empty()) continue;
+    if (file->index.get_trimmed_version() <= query.position) break;
+    query.end_version = std::min(query.end_version, file->index.get_trimmed_version());
+  }
+  if (file == files_.rend() || !std::ranges::binary_search(file->streams, query.streams.remainder))
+    co_return std::nullopt;
+  if (query.position >= file->index.get_last_version()) {
+    if (!file->has_invalid_suffix) co_return std::nullopt;
+    co_return Result<EntryPage>(
+        make_error(ErrorCode::data_corrupt, "{}: spill file {:x} has no valid frame at offset {}",
+                   directory_.get_path(), file->number, file->index.get_byte_count()));
+  }
   CIRRUS_PROBE("log serves a stream from a spill file");
   const size_t max_bytes = options_.max_batch_bytes;
   const Future<Result<EntryPage>> read = runtime_.get_disk().run(
@@ -137,15 +146,18 @@ Result<StreamSpill::SpillFile> StreamSpill::index_file(const LogDirectory& direc
       reader.discard_cached_bytes();
       frame = reader.read_frame_info(offset);
     }
-    if (!frame.is_ok() || !frame->has_value()) return file;
+    if (!frame.is_ok() || !frame->has_value()) break;
     const FrameDirectory& content = (*frame)->directory;
     if (offset == 0) {
       for (const ChunkInfo& chunk : content.chunks) file.streams.push_back(chunk.stream);
     } else if (content.previous_version != file.index.get_last_version()) {
-      return file;
+      break;
     }
     file.index.add_frame(number, **frame);
   }
+  const Result<uint64_t> file_bytes = (*handle)->get_size();
+  file.has_invalid_suffix = !file_bytes.is_ok() || *file_bytes > file.index.get_byte_count();
+  return file;
 }
 
 Task<> StreamSpill::load_files(std::vector<uint64_t> numbers) {

@@ -15,6 +15,9 @@ namespace cirrus::log_role {
 // The entries of a few streams whose readers are absent, copied from segments that the log has then
 // trimmed. Each spill file has all entries of a fixed set of streams in one range of versions.
 //
+// A frame counts only below the log's trim point and the start of every later file. The log trims
+// after the sync, and begins a file no later than its first unsynced frame, so no read reaches one.
+//
 // At most one call of append() or trim() may run at a time.
 class StreamSpill {
  public:
@@ -35,6 +38,7 @@ class StreamSpill {
   Task<Status> trim(Version version);
 
   // Returns nothing unless a file has the version after query.position for the query's one stream.
+  // Requires: query.end_version is at most the log's trim point.
   Task<std::optional<Result<EntryPage>>> read(EntryQuery query);
 
  private:
@@ -44,6 +48,8 @@ class StreamSpill {
     SegmentIndex index;
     // A file that a restart has found may end with a torn frame, so it takes no further one.
     bool is_appendable = false;
+    // A restart has found no valid frame at the end of `index`, although the file continues.
+    bool has_invalid_suffix = false;
   };
 
   static Result<SpillFile> index_file(const LogDirectory& directory, uint64_t number,
