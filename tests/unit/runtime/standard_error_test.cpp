@@ -16,35 +16,73 @@ namespace {
 constexpr int kEventCount = 5000;
 constexpr const char* kMarkerVariable = "CIRRUSKV_TEST_MARKER_PATH";
 
-// Creates the file `marker_path` once it has logged more than the pipe and the queue can hold.
-void overflow_log(const char* marker_path) {
-  RealRuntime runtime;
+// Returns false after 6000 polls, which take at least 60 s.
+bool wait_for_marker(const std::string& marker_path, bool should_exist) {
+  for (int attempt = 0; attempt < 6000; ++attempt, usleep(10'000)) {
+    if ((access(marker_path.c_str(), F_OK) == 0) == should_exist) return true;
+  }
+  return false;
+}
+
+// Logs more than the pipe and the queue can hold.
+void overflow_log(RealRuntime& runtime) {
   for (int index = 0; index < kEventCount; ++index) {
     runtime.log(Severity::warning, "numbered", "{:<1000}", index);
   }
-  std::ofstream(marker_path).close();
-  while (access(marker_path, F_OK) == 0) usleep(1000);
-  runtime.log(Severity::warning, "last", "");
 }
 
-// The writer accepts only the stderr that the process started with, so the test runs itself again.
-TEST(StandardErrorWriter, FullPipeDropsEventsAndReportsTheirCount) {
-  if (const char* marker_path = std::getenv(kMarkerVariable)) return overflow_log(marker_path);
+// The writer accepts only the stderr that the process started with, so each test runs itself again.
+// Returns the stderr of that process.
+FILE* start_child_process(const std::string& marker_path) {
+  const std::string command = fmt::format(
+      "{}={} GTEST_SHARD_INDEX=0 GTEST_TOTAL_SHARDS=1 /proc/{}/exe "
+      "--gtest_filter=StandardErrorWriter.{} 2>&1 >/dev/null",
+      kMarkerVariable, marker_path, getpid(),
+      testing::UnitTest::GetInstance()->current_test_info()->name());
+  return popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
+}
+
+TEST(StandardErrorWriter, RuntimeWaitsForUnwrittenLinesUntilTheFlushTimeout) {
+  if (const char* marker_path = std::getenv(kMarkerVariable)) {
+    auto runtime = std::make_unique<RealRuntime>();
+    overflow_log(*runtime);
+    const Instant start_time = std::chrono::steady_clock::now();
+    runtime.reset();
+    EXPECT_GE(std::chrono::steady_clock::now() - start_time, 1s);
+    std::ofstream(marker_path).close();
+    return;
+  }
   const TemporaryDirectory directory;
   const std::string marker_path = directory.get_path() + "/marker";
-  const std::string command =
-      fmt::format("{}={} /proc/{}/exe --gtest_filter='StandardErrorWriter.*' 2>&1 >/dev/null",
-                  kMarkerVariable, marker_path, getpid());
-  FILE* output = popen(command.c_str(), "r");  // NOLINT(cert-env33-c)
-  for (int attempt = 0; access(marker_path.c_str(), F_OK) != 0; ++attempt, usleep(10'000)) {
-    ASSERT_LT(attempt, 6000) << "logging blocks on the full pipe";
+  FILE* output = start_child_process(marker_path);
+  EXPECT_TRUE(wait_for_marker(marker_path, true)) << "the flush blocks on the full pipe";
+  EXPECT_EQ(pclose(output), 0);
+}
+
+TEST(StandardErrorWriter, FullPipeDropsEventsAndReportsTheirCount) {
+  if (const char* marker_path = std::getenv(kMarkerVariable)) {
+    RealRuntime runtime;
+    overflow_log(runtime);
+    std::ofstream(marker_path).close();
+    ASSERT_TRUE(wait_for_marker(marker_path, false));
+    runtime.log(Severity::warning, "last", "");
+    // The flush at exit has a timeout, so the process exits only after the parent has read "last".
+    ASSERT_TRUE(wait_for_marker(marker_path, true));
+    return;
   }
+  const TemporaryDirectory directory;
+  const std::string marker_path = directory.get_path() + "/marker";
+  FILE* output = start_child_process(marker_path);
+  ASSERT_TRUE(wait_for_marker(marker_path, true)) << "logging blocks on the full pipe";
 
   constexpr size_t kLinesAbovePipeCapacity = 200;
   std::vector<std::string> lines;
   for (std::array<char, 2048> line{}; fgets(line.data(), line.size(), output) != nullptr;) {
     lines.emplace_back(line.data());
     if (lines.size() == kLinesAbovePipeCapacity) unlink(marker_path.c_str());
+    if (lines.back().find(R"("event":"last")") != std::string::npos) {
+      std::ofstream(marker_path).close();
+    }
   }
   ASSERT_EQ(pclose(output), 0);
   ASSERT_GT(lines.size(), kLinesAbovePipeCapacity);
