@@ -45,6 +45,22 @@ class StopApprovals : public ClusterFixture {
     EXPECT_TRUE(approval.is_ok() && !approval->pauses_transactions);
   }
 
+  void start_with_dead_fourth_zone() {
+    start_cluster({.machines = std::vector(4, MachineLayout{kAnyRole}), .coordinator_count = 3});
+    cluster->get_nodes().back()->crash();
+    run_transactions(60s);
+  }
+
+  void expect_new_controller_refuses_stop() {
+    cluster->find_role(RoleKind::controller).restart();
+    run_transactions(30s);
+    const ClusterStatus status = fetch_status();
+    ASSERT_TRUE(status.is_fully_replicated);
+    EXPECT_EQ(status.view->state.zone_representatives.size(), 4U);
+    const NodeInfo node = get_node_info(*cluster->get_nodes().front());
+    EXPECT_TRUE(call_controller(CheckStopRequest{node}).has_error(ErrorCode::operation_failed));
+  }
+
   NodeInfo log_node;
   Process* spare = nullptr;
   uint64_t request_count = 0;
@@ -201,6 +217,26 @@ TEST_F(StopApprovals, DeadFourthZoneCountsUntilItsDrain) {
   run_transactions(2s);
   const Result<StopApproval> approval = call_controller(CheckStopRequest{node});
   EXPECT_TRUE(approval.is_ok() && approval->pauses_transactions);
+}
+
+TEST_F(StopApprovals, DeadFourthZoneCountsAfterADiskReplacement) {
+  start_with_dead_fourth_zone();
+  Process& node = *cluster->get_nodes().at(1);
+  node.crash();
+  node.wipe_disk();
+  node.restart();
+  run_transactions(60s);
+  expect_new_controller_refuses_stop();
+}
+
+TEST_F(StopApprovals, DeadFourthZoneCountsAfterACanceledDrain) {
+  start_with_dead_fourth_zone();
+  const NodeId node = get_node_id(*cluster->get_nodes().at(1));
+  ASSERT_TRUE(configure({.nodes_to_drain = {node}}).is_ok());
+  run_transactions(5s);
+  ASSERT_TRUE(configure({.nodes_to_undrain = {node}}).is_ok());
+  run_transactions(5s);
+  expect_new_controller_refuses_stop();
 }
 
 TEST_F(StopApprovals, ReplacedZoneOfThreeIsNoSpareZone) {

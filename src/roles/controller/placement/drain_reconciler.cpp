@@ -1,6 +1,8 @@
 #include "roles/controller/placement/drain_reconciler.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "cluster/disaster_recovery/orphaned_data.h"
 #include "cluster/status/stop_conditions.h"
@@ -62,6 +64,32 @@ std::vector<NodeId> list_unretired_nodes(const ClusterConfiguration& configurati
     if (!std::ranges::binary_search(configuration.retired_nodes, node)) nodes.push_back(node);
   }
   return nodes;
+}
+
+// Returns an undrained node in the zone of `current`, or `current` if the registry has none.
+// Prefers a live node, and then `current` itself, which avoids a write of the register.
+NodeInfo select_representative(const NodeInfo& current, const NodeRegistry& registry,
+                               const ClusterConfiguration& configuration) {
+  const NodeInfo* selected = &current;
+  std::optional<std::pair<bool, bool>> selected_rank;
+  for (const auto& [id, record] : registry.get_records()) {
+    const NodeInfo& node = record.report.node;
+    if (!is_same_zone_label(node.zone, current.zone) || configuration.is_drained(id)) continue;
+    const std::pair rank(registry.is_alive(record), id == current.id);
+    if (selected_rank && rank <= *selected_rank) continue;
+    selected = &node;
+    selected_rank = rank;
+  }
+  return *selected;
+}
+
+// Whether `node`, or its replacement at the same address, runs with a different zone label.
+bool has_changed_zone(const NodeInfo& node, const NodeRegistry& registry) {
+  return std::ranges::any_of(registry.get_records(), [&](const auto& entry) {
+    const NodeInfo& other = entry.second.report.node;
+    return (other.id == node.id || other.address == node.address) &&
+           registry.is_alive(entry.second) && !is_same_zone_label(other.zone, node.zone);
+  });
 }
 
 }  // namespace
@@ -135,12 +163,12 @@ void record_zones(const NodeRegistry& registry, ClusterState& state) {
       state.drained_node_locations.push_back(node);
     }
   }
-  std::erase_if(nodes, [&](const NodeInfo& node) {
-    if (configuration.is_drained(node.id)) return true;
-    const NodeRecord* record = registry.find_node(node.id);
-    if (record != nullptr && record->report.node != node) return true;
-    return !registry.is_alive(node.id) && is_replaced(node, registry);
-  });
+  // The entry of a drained zone stays, but counts as no spare zone. Without the entry, the zone
+  // would be new on its return, and would replace a dead one.
+  for (NodeInfo& node : nodes) node = select_representative(node, registry, configuration);
+  const auto is_relabeled = [&](const NodeInfo& node) { return has_changed_zone(node, registry); };
+  const auto is_drained = [&](const NodeInfo& node) { return configuration.is_drained(node.id); };
+  const auto is_dead = [&](const NodeInfo& node) { return !registry.is_alive(node.id); };
   for (const auto& [id, record] : registry.get_records()) {
     const NodeInfo& node = record.report.node;
     if (!registry.is_alive(record) || configuration.is_drained(id)) continue;
@@ -149,14 +177,17 @@ void record_zones(const NodeRegistry& registry, ClusterState& state) {
         })) {
       continue;
     }
-    const auto dead_node = std::ranges::find_if(
-        nodes, [&](const NodeInfo& other) { return !registry.is_alive(other.id); });
-    if (dead_node != nodes.end()) {
-      *dead_node = node;
+    // A new zone replaces one that an operator has removed, and only otherwise a dead one.
+    auto replaced = std::ranges::find_if(nodes, is_relabeled);
+    if (replaced == nodes.end()) replaced = std::ranges::find_if(nodes, is_drained);
+    if (replaced == nodes.end()) replaced = std::ranges::find_if(nodes, is_dead);
+    if (replaced != nodes.end()) {
+      *replaced = node;
     } else if (nodes.size() < size_t{2} * configuration.replica_count) {
       nodes.push_back(node);
     }
   }
+  std::erase_if(nodes, is_relabeled);
 }
 
 bool has_unfinished_drain(const ClusterConfiguration& configuration) {
