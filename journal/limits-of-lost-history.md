@@ -29,9 +29,10 @@ All nodes restart, except for a set S of members of one team. Every running disk
 The running disks are the same in both, so whichever S a recovery tolerates, it loses V + 1 in the second execution. A member whose version reaches the logs' end proves nothing, because that holds in both.
 Safety thus decides for two absent members, where one stopped machine beside the old logs was enough for the loss. The cluster then waits, and `recover` loses nothing in the first execution.
 
-One absent member is still tolerated. The loss then needs three old logs, two members that stop within 2 s of the logs' copies or later without persisting a later version, or are restored with them, and an absent third.
+One absent member is still tolerated. The loss then needs three old logs, two members that stop without persisting a later version or are restored with them, and an absent third.
 Waiting for it too would close this case. But then any dead storage node would make a power loss end in `recover`, which begins an incarnation, ends the backup's window and invalidates every feed position.
 With 300 storage nodes that is the usual power loss. It is a choice between two promises, and the second condition of `check_members` in `team_wait.cpp` makes it.
+Stricter conditions on the two members [were tried, and blocked ordinary power losses](bugs/bug-one-dead-member-blocks-power-loss.md).
 
 ## A new client and the 0.6 s
 

@@ -1,6 +1,7 @@
 #include "simulator/faults/recovery_commands.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
 #include "cluster/register/controller_call.h"
@@ -80,6 +81,22 @@ LostDisks find_lost_disks(SimulatedCluster& cluster) {
     }
   }
   return lost_disks;
+}
+
+// Returns whether `problem` names a team that a recovery waits for, and fewer than two running
+// nodes have an intact, persisted copy of that team.
+bool is_wait_for_lost_members(SimulatedCluster& cluster, const std::string& problem) {
+  if (problem.find("resume without them") == std::string::npos) return false;
+  const ClusterSnapshot snapshot = cluster.inspect();
+  std::map<TeamId, size_t> copy_counts;
+  for (const auto& [id, report] : snapshot.reports) {
+    const std::optional<StorageProgress>& copy = report.storage;
+    if (copy && !copy->is_damaged && copy->committed_version > 0) ++copy_counts[copy->team];
+  }
+  return std::ranges::none_of(copy_counts, [&](const auto& entry) {
+    return entry.second >= 2 &&
+           problem.find(fmt::format("a member of team {},", entry.first)) != std::string::npos;
+  });
 }
 
 std::vector<LossReport> list_range_losses(std::vector<LossReport> losses) {
@@ -185,11 +202,15 @@ void run_advised_command(SimulatedCluster& cluster) {
         "operator_command",
         fmt::format("{}: {}", command, result.is_ok() ? "ok" : result.get_error().to_string()));
   };
+  const auto names_lost_members = [&](const std::string& problem) {
+    return is_wait_for_lost_members(cluster, problem);
+  };
   // No recovery reaches the logs without a majority of the coordinators.
   if (is_advised("cirruskv force-coordinators") && find_lost_disks(cluster).has_coordinator) {
     log_result("force-coordinators", force_running_coordinators(cluster));
   } else if (is_advised("cirruskv recover") &&
-             (find_lost_disks(cluster).has_log || is_advised("resume without them"))) {
+             (find_lost_disks(cluster).has_log ||
+              std::ranges::any_of(status.problems, names_lost_members))) {
     log_result("recover", run_recover_with_listed_ids(cluster));
   }
 }

@@ -34,7 +34,7 @@ std::vector<LossReport> accept_reported_losses(SimulatedCluster& cluster,
 
 // Runs the command that `cirruskv status` names for lost coordinators or logs, but only if
 // the disk of such a node is absent, or lacks an intact log of the last generation. It also
-// runs `recover` if restarted logs wait for team members that have not registered.
+// runs `recover` if restarted logs wait for a team with fewer than two persisted copies.
 void run_advised_command(SimulatedCluster& cluster);
 
 }  // namespace cirrus::simulator

@@ -55,8 +55,9 @@ class AbsentTeam : public ForcedRecovery {
   }
 
   // The last `old_count` members stop `delay` before the snapshots of the logs, and their teammates
-  // store a later commit. Only the old members return with the old logs.
-  void restart_with_old_members(size_t old_count, Duration delay, bool is_isolated = false) {
+  // store a later commit. Only the old members return with the logs.
+  void restart_with_old_members(size_t old_count, Duration delay, bool is_isolated = false,
+                                bool are_logs_old = true) {
     start_cluster(3);
     members = list_members();
     const ProcessList logs = cluster->find_roles(RoleKind::log);
@@ -65,19 +66,44 @@ class AbsentTeam : public ForcedRecovery {
     if (is_isolated) network.isolate(old_members);
     for (Process* node : is_isolated ? ProcessList() : old_members) node->lose_power();
     run_for(delay);
-    take_snapshots(logs);
+    if (are_logs_old) take_snapshots(logs);
     ASSERT_EQ(describe(cluster->set_value("key", "new")), "ok");
     run_for(kPersistenceDelay);
     for (Process* node : cluster->get_nodes()) {
       if (!is_isolated || std::ranges::count(old_members, node) == 0) node->lose_power();
     }
-    replace_disks(logs);
+    if (are_logs_old) replace_disks(logs);
     for (Process* node : cluster->get_nodes()) {
       if (std::ranges::count(members, node) == 0) node->restart();
     }
     network.heal();
     for (Process* node : is_isolated ? ProcessList() : old_members) node->restart();
     run_for(60s);
+  }
+
+  // Two members share their disks with logs, and the third stays down after a power loss.
+  void restart_with_members_on_log_nodes(bool are_logs_old) {
+    ClusterOptions options;
+    options.machines.assign(5, {kStatelessOnly});
+    options.machines.push_back({kStorageOnly});
+    options.machines.push_back({kLogOnly});
+    options.machines.resize(9, {{.stateless = false, .log = true, .storage = true}});
+    cluster.emplace(1, options);
+    ASSERT_EQ(describe(cluster->wait_until_fully_replicated(60s)), "ok");
+    ASSERT_EQ(describe(cluster->set_value("key", "old")), "ok");
+    run_for(kPersistenceDelay);
+    members = {cluster->get_machines()[5].nodes.front()};
+    const ProcessList logs = cluster->find_roles(RoleKind::log);
+    if (are_logs_old) take_snapshots(logs);
+    ASSERT_EQ(describe(cluster->set_value("key", "new")), "ok");
+    run_for(kPersistenceDelay);
+    for (Process* node : cluster->get_nodes()) node->lose_power();
+    if (are_logs_old) replace_disks(logs);
+    for (Process* node : cluster->get_nodes()) {
+      if (node != members[0]) node->restart();
+    }
+    run_for(60s);
+    cluster->reopen_database();
   }
 
   void expect_commit_after_return() {
@@ -101,17 +127,25 @@ TEST_F(AbsentTeam, IsolatedMemberDoesNotEndTheWait) {
   expect_commit_after_return();
 }
 
-TEST_F(AbsentTeam, MajorityThatTheLogsShowAbsentDoesNotEndTheWait) {
-  restart_with_old_members(2, 10s);
-  expect_commit_after_return();
-}
-
 using OldMajorityKnownIssue = AbsentTeam;
 
 // The running disks equal those of PowerLossWithOneAbsentMemberNeedsNoOperator.
 TEST_F(OldMajorityKnownIssue, TwoMembersThatStoppedAtTheSnapshotsEndTheWait) {
   restart_with_old_members(2, 0s);
   cluster->reopen_database();
+  const Bytes value = read_values().at("default");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
+}
+
+TEST_F(OldMajorityKnownIssue, TwoMembersThatStoppedBeforeTheSnapshotsEndTheWait) {
+  restart_with_old_members(2, 10s);
+  cluster->reopen_database();
+  const Bytes value = read_values().at("default");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
+}
+
+TEST_F(OldMajorityKnownIssue, TwoMembersOnTheOldDisksOfLogsEndTheWait) {
+  restart_with_members_on_log_nodes(/*are_logs_old=*/true);
   const Bytes value = read_values().at("default");
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
 }
@@ -143,28 +177,15 @@ TEST_F(AbsentTeam, RecoverAfterAPowerLossWithTwoAbsentMembersLosesNothing) {
   expect_full_service();
 }
 
-// The snapshots of the log nodes then include two members.
-TEST_F(AbsentTeam, MembersOnTheOldDisksOfLogsDoNotEndTheWait) {
-  ClusterOptions options;
-  options.machines.assign(5, {kStatelessOnly});
-  options.machines.push_back({kStorageOnly});
-  options.machines.push_back({kLogOnly});
-  options.machines.resize(9, {{.stateless = false, .log = true, .storage = true}});
-  cluster.emplace(1, options);
-  ASSERT_EQ(describe(cluster->wait_until_fully_replicated(60s)), "ok");
-  run_for(kPersistenceDelay);
-  members = {cluster->get_machines()[5].nodes.front()};
-  const ProcessList logs = cluster->find_roles(RoleKind::log);
-  take_snapshots(logs);
-  ASSERT_EQ(describe(cluster->set_value("key", "new")), "ok");
-  run_for(kPersistenceDelay);
-  for (Process* node : cluster->get_nodes()) node->lose_power();
-  replace_disks(logs);
-  for (Process* node : cluster->get_nodes()) {
-    if (node != members[0]) node->restart();
-  }
-  run_for(60s);
-  expect_commit_after_return();
+TEST_F(AbsentTeam, PowerLossNeedsNoOperatorIfTheTeammatesOfTheAbsentMemberHadLogs) {
+  restart_with_members_on_log_nodes(/*are_logs_old=*/false);
+  EXPECT_EQ(read_values().at("default"), "new");
+}
+
+TEST_F(AbsentTeam, PowerLossNeedsNoOperatorIfTheTeammatesOfTheAbsentMemberStoppedEarlier) {
+  restart_with_old_members(2, 10s, /*is_isolated=*/false, /*are_logs_old=*/false);
+  cluster->reopen_database();
+  EXPECT_EQ(read_values().at("default"), "new");
 }
 
 TEST_F(AbsentTeam, OldLogsWaitAndThePlanThenKeepsTheCommitOfTheTeam) {

@@ -20,18 +20,9 @@ bool can_report_version(const NodeReport& report, TeamId team) {
          (copy && copy->team == team && !copy->is_damaged && copy->committed_version > 0);
 }
 
-bool has_log(const Generation& generation, NodeId node) {
-  return std::ranges::any_of(generation.log_groups, [&](const LogGroup& group) {
-    return std::ranges::any_of(group.replicas,
-                               [&](const RoleInstance& log) { return log.node.id == node; });
-  });
-}
-
-// Returns ok if no further ready member of `team` can report a version, or if the witnesses make
-// the absent ones dispensable. A witness has reported its version, and followed the logs at their
-// end. At least half of the members must be witnesses, and one must not have restarted with a log,
-// whose old disk it may share. With `force-coordinators`, the operator has given up the absent
-// nodes, so any one report suffices.
+// Returns ok if no further ready member of `team` can report a version, or if at least half of them
+// have. Any further condition on those witnesses would block a power loss with one dead member.
+// With `force-coordinators`, the operator has given up the absent nodes, so one report suffices.
 Status check_members(const Team& team, const NodeRegistry& registry, const ClusterState& state) {
   const Lineage& lineage = state.history.lineage;
   const bool is_forced = lineage.is_pending() &&
@@ -40,7 +31,6 @@ Status check_members(const Team& team, const NodeRegistry& registry, const Clust
   const NodeReport* opening_member = nullptr;
   size_t ready_count = 0;
   size_t witness_count = 0;
-  bool has_independent_witness = false;
   for (const TeamMember& member : team.members) {
     if (!member.is_ready) continue;
     ++ready_count;
@@ -51,14 +41,11 @@ Status check_members(const Team& team, const NodeRegistry& registry, const Clust
       opening_member = &record->report;
     } else if (can_report_version(record->report, team.id)) {
       if (is_forced) return {};
-      if (member.is_released() || member.absence_start_seconds.has_value()) continue;
       ++witness_count;
-      has_independent_witness |= record->report.has_seen_running_generation ||
-                                 !has_log(state.generations.back(), member.node.id);
     }
   }
   if (addresses.empty() && opening_member == nullptr) return {};
-  if (has_independent_witness && 2 * witness_count >= ready_count) return {};
+  if (2 * witness_count >= ready_count) return {};
   return make_error(
       ErrorCode::unavailable, "a member of team {}, because all logs of a group have restarted: {}",
       team.id,
