@@ -8,6 +8,7 @@ otherwise. Paths are below `src/`.
 | Bug | State |
 |---|---|
 | With a client of 0.2.0, reads of the tenant map add no conflict (seen). | The guarantees require a client of 0.3.0 or later. |
+| On the fleet, the loss of an availability zone saturated 13 storage machines with abandoned TLS handshakes. Two recoveries there were for links that worked again within 0.1 s. | Both were [seen](where-the-time-goes.md#third-run-commit-448877ee), and have no reproducer yet. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | [Fixed](bugs/bug-replaced-file-is-zeroed-on-ext4-writeback.md), unless the process is also killed between the rename and the directory sync. |
 | An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
@@ -36,8 +37,11 @@ otherwise. Paths are below `src/`.
 - A blocked connection together with a restart of the controller stopped commits for 5.1 s in 1 of 72 simulated runs. The fleet's recovery for a resolver that seemed silent is not explained.
 - Once, at a load average near 60, `status` said `NOT fully replicated` within 0.3 s after it had said `fully replicated`, just after a generation retired. The problem's text was lost, and 12 tries
   did not repeat it. `test_cluster_spreads_after_a_restart_with_labels` assumed that two calls agree; it now checks the text of a call that reports full replication. No second model has reviewed that.
-- On the fleet, the loss of an availability zone saturated 13 storage machines with abandoned TLS handshakes, and the p99 reached 19 s. Two recoveries there were for links that worked again within 0.1 s
-  (both [seen](where-the-time-goes.md#third-run-commit-448877ee), without a reproducer).
+- After five partitions, three commit proxies stayed on two of seven stateless nodes for over 65 s (seen once). Growth of the proxy counts waits while the larger placement has a higher penalty sum.
+- An unmarked copy inherits the backup's `store_id`, so `is_own_backup` may be true there.
+- A spill file that is missing, cut at a frame boundary or damaged in its first header looks like a trim on that replica. No seed among 400 reached a spill.
+- A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
+- No test covers a truncated object in a store that lists no sizes.
 
 ## Failing seeds
 
