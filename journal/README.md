@@ -93,6 +93,7 @@ Each file records one design decision: the problem, the options with their measu
 - [An extensible encoding](extensible-encoding.md)
 - [First reads](first-reads.md)
 - [Shared packets](shared-packets.md)
+- [The disk mix at a p99 of 20 ms](disk-mix-at-20-ms.md)
 - [Growth with the size of a transaction](growth-with-size.md)
 - [Idle watches](idle-watches.md)
 - [Buffers for large frames](large-frames.md)

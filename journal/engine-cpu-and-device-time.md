@@ -81,7 +81,7 @@ A temporary build recorded turns above 3 ms, disk jobs, and one load in 16. An i
 I had expected the device to make the tail, but it stalled only once in each run. The tail is the wait for a core: around the slowest loads, turns took 6 to 13 ms with half of that on the CPU.
 Eight of the eleven worst stalls overlapped a batch of the engine, although some node wrote a batch for only 15 to 28% of the time. A turn can finish at most 64 loads, which arrive in 8 ms at 40,000/s.
 
-Two changes were built for this, but not kept, because they have no valid measurement. Their six runs, with the control, were on a loaded machine and reached only 9,600 to 15,700 of 25,000/s.
+Two changes were built for this, but not kept: [neither gained](disk-mix-at-20-ms.md#rejected) on idle hardware.
 
 - **A slower batch.** The write rate rises once unpersisted changes take half of their limit, and a full read window alone takes 57%. So a busy small node hardly paces its batches. The change spread a batch over half of its interval, for at most 1 s.
 - **128 concurrent loads.** It doubles their memory, and the queue that one tenant's flood can build in the device.

@@ -41,6 +41,7 @@ otherwise. Paths are below `src/`.
 - An unmarked copy inherits the backup's `store_id`, so `is_own_backup` may be true there.
 - A spill file that is missing, cut at a frame boundary or damaged in its first header looks like a trim on that replica. No seed among 400 reached a spill.
 - A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
+- On a full disk, RocksDB seems to repeat failing compactions: they take 90% of `ARenewedKeyExpiresWhileFullDisksRefuseTheEntriesOfOthers/rocksdb`, which needs over 70 s of CPU time (seen).
 - No test covers a truncated object in a store that lists no sizes.
 
 ## Failing seeds

@@ -1,7 +1,7 @@
 # Where the time goes
 
 `tenant-mix` on the user's fleet, with three availability zones, TLS and a backup to SeaweedFS. [Many machines](../docs/many-machines.md) has the commands,
-and [fleet.md](fleet.md#version-040-with-500-gb-the-questions) what each run led to. Every figure is from one run.
+and [fleet.md](fleet.md#version-040-with-500-gb-the-questions) what each run led to. Every figure is from one run. [The disk mix](disk-mix-at-20-ms.md) has its own table.
 
 | Machines | Cores each | Processes |
 |---|---|---|

@@ -8,3 +8,5 @@
 - **Rejected, by reasoning:** passing the entry on, but still erasing it at a drain. A canceled drain would overwrite the dead zone.
 - **Tests:** `StopApprovals.DeadFourthZoneCountsAfterADiskReplacement`, `StopApprovals.DeadFourthZoneCountsAfterACanceledDrain`.
 - **Cost:** A write of the register when a listed node dies and its zone has another. If a cluster of three zones has a drained fourth, and a dead zone is replaced under a new name, the dead node must be drained before a stop is approved. The refusal names it.
+
+**Still open:** a second model tester found that a fifth zone takes the dead zone's entry, and that its drain does not restore that entry. `drained_zone_erases_dead_zone` shows it.
