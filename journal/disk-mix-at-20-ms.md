@@ -25,6 +25,35 @@ The gain of the deferral therefore needs clients on the servers' machine, as in 
 Each decision has its own runs: [shared packets](shared-packets.md), [ticks](batch-ticks.md), [wake-ups and allocation](message-costs.md), [the engine](engine-cpu-and-device-time.md) and [cache admission](scan-resistance.md).
 Cache admission, the resolver's horizon, the tenant map's pages and four of the engine's five changes were not timed alone on idle hardware.
 
+## Beside the releases
+
+The final commit and 0.4.0 ran alternately, each on a new cluster, for 20 s after 10 s of warm-up. The closed loop came last. 6f39b84 was not timed.
+
+| Build | Rate | For each core | p99 (ms) | Stateless; logs; storage; client (median µs) |
+|---|---|---|---|---|
+| 7dbde59d | 30,000 | 8,075; 8,107; 8,317 | 15/22; 16/25; 12/21 | 29; 15; 80; 207 |
+| 6211a529 | 30,000 | **11,244; 11,194; 10,503** | 12/18; 12/18; 12/19.5 | 21; 14; 55; 173 |
+| 6211a529 | 40,000 | 12,106; 12,189; 11,297 | 17/34; 20/38; 100/121 | 17; 12; 53; 160 |
+| 7dbde59d | 46,466; 57,382; 49,210 in a closed loop | 11,747; 14,516; 12,491 | 102/116; 82/94; 94/111 | 15; 7; 58; 116 |
+| 6211a529 | 55,454; 49,098; 48,579 in a closed loop | 14,021; 12,472; 12,363 | 78/88; 88/104; 94/110 | 15; 7; 58; 124 |
+
+In the third run of 6211a529 the virtual CPUs waited 18 s for their host, and in the others under 1 s. **Both goals are missed.** At 40,000/s the servers take 3.3 to 3.5 of their four cores, and [the tail is the wait for one](engine-cpu-and-device-time.md).
+A closed loop already shared its packets, so the peak is unchanged. There, storage takes twice its limit.
+
+In memory, each run had a new cluster from `local start -- --memory 4GiB`, and the three measurements followed each other on it.
+
+| | cebbc8d4 | 7dbde59d | 6211a529 |
+|---|---|---|---|
+| Peak of `--processes 8 --clients 4000`, 7 s, commits/s | 483,690; 505,447; 513,590 | 487,014; 503,158; 493,032 | 527,409; 484,770; 474,934 |
+| The same for each server core | 75,473; 89,018; 89,609 | 87,881; 88,491; 93,659 | 89,935; 88,336; 89,167 |
+| A lone client, 3 s, commits/s | 1,380; 1,368; 1,388 | 1,175; 1,341; 1,549 | 1,169; 1,374; 1,551 |
+| Its longest gap (ms) | 14-16 | 17-31 | 27-60 |
+| `hot-range`, 4 s, commits/s | 18,039; 18,149; 19,205 | 21,917; 18,932; 14,877 | **14,263; 16,068; 13,762** |
+| Its longest gap (ms) | 4-6 | 4-54 | 23-39 |
+
+**The hot key's median is 25% below that of 0.4.0, for an unknown reason.** 357cd744 was not in this comparison, so the cause may precede the speed changes.
+Among those, the deferred input of proxies and clients is the first suspect, because the simulator does not model it and showed no loss.
+
 ## The request interval
 
 These ran at 40,000/s, in the same comparison as 7c41ebd5 above.

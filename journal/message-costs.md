@@ -81,5 +81,5 @@ The simulator does not delay this input. Its tests check what roles and clients 
 
 ## Not measured
 
-The peak in memory was not compared with 0.3.0 after these changes. One pair of runs of 0.3.0 and 0.4.0 on two loaded cores gave 64,760 and 108,677 commits for each core, which shows only the noise.
+The peak in memory [equals that of 0.3.0](disk-mix-at-20-ms.md#beside-the-releases) after these changes. One pair of runs of 0.3.0 and 0.4.0 on two loaded cores gave 64,760 and 108,677 commits for each core, which shows only the noise.
 The block cache, the row heap's prefetch and the tenant map address about 8% of the samples of such a run, so they cannot close the gap of 13% alone.
