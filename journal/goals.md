@@ -46,7 +46,7 @@ All groups ran once on 6211a529, on a loaded machine. The groups of earlier roun
 | Security | 11 of 11 | |
 | Faults | 15 of 16 | `lossy_availability_zone_stops_commits` had a gap of 12.5 s. The project's copy, with a corrected firewall rule, passed seven trials. |
 | Limits | 24 of 26 | `damaged_member_holds_logs` did not run, for its length too. `time_to_live_reads_exceed_memory` peaked at 259 of 256 MiB, and at 247 in a second run; the new block cache holds up to 2.5 MiB. |
-| Repair | 12 of 13 | `conversion_inflates_compressed_copy` had not finished its conversion after 90 s. A second run paused with "the conversion needs 1400 MiB of free disk space". It passed on 1ec541d2, so this is probably a regression; the cause is unknown. All new rows committed in both. |
+| Repair | 12 of 13 | `conversion_inflates_compressed_copy` had not finished its conversion after 90 s. A second run paused with "the conversion needs 1400 MiB of free disk space". It passed on 1ec541d2, so this is probably a regression; the cause is unknown. All new rows committed in both. The project's copy, which starts from this release's RocksDB engine, passes. |
 | Quotas and clients | 19 of 21 | `conflict_reply_exceeds_limit` contradicts the fix for unused reservations. `discarded_read_adds_no_conflict` ended with `transaction_too_old`, and passed a second run. |
 | Slowdowns | 3 of 3 | |
 
