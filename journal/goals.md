@@ -75,7 +75,7 @@ The others found four bugs, all in that landing's own fixes; one was [a loss](bu
 
 - The changelog has the upgrade steps, and each bug's file its costs.
 - A commit with a time to live waits for a round trip to the coordinators: 85 to 96% of the plain rate, from 92 to 96%.
-- Three limits in the guarantees are wider than in 0.4.0. After a restart of all logs, an absent team is awaited without a timeout. A backward step of the clocks and the upgrade delay expiry.
+- Four limits in the guarantees are wider than in 0.4.0. After a restart of all logs, most members of each team are awaited without a timeout, so a power loss that destroys two disks of a team needs an operator. A backward step of the clocks and the upgrade delay expiry.
 - An added machine can wait 10 minutes for a transaction role. On nearly full log disks, an absence of 5 s means a rebuild.
 - A power loss with two absent members of one team now needs `recover`.
 - Beside many busy clients, a transaction waits up to 5 ms for shared packets, and closed loops with think time lose up to 15 or 18% (simulated).
