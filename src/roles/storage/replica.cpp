@@ -21,7 +21,7 @@ Replica::Replica(const RoleContext& context, const StorageOptions& options,
   service_->add_handler(this, &Replica::handle_describe_copy);
   service_->add_handler(this, &Replica::handle_persist_early);
   tasks_.spawn(applier_.follow_stream(stored.spool));
-  tasks_.spawn(applier_.delete_dropped_rows());
+  tasks_.spawn(dropped_row_deleter_.delete_dropped_rows());
   tasks_.spawn(applier_.decay_recent_bytes());
   tasks_.spawn(persister_.persist_batches());
   tasks_.spawn(state_.memory.evict_rows());

@@ -10,6 +10,7 @@
 #include "roles/storage/reads/read_service.h"
 #include "roles/storage/reads/row_size_service.h"
 #include "roles/storage/transfer/checkpoint_sender.h"
+#include "roles/storage/transfer/dropped_row_deleter.h"
 #include "roles/storage/transfer/shard_fetcher.h"
 #include "roles/storage/transfer/shard_service.h"
 
@@ -57,12 +58,14 @@ class Replica {
 
   ReplicaState state_;
   RowReader reader_{state_};
-  StreamApplier applier_{state_, reader_};
+  FetchTracker fetch_tracker_{state_};
+  StreamApplier applier_{state_, reader_, fetch_tracker_};
+  DroppedRowDeleter dropped_row_deleter_{state_, applier_};
   Scrubber scrubber_{state_};
   Persister persister_;
   EngineMaintenance maintenance_{state_};
   Converter converter_{state_};
-  ShardFetcher fetcher_{state_, applier_};
+  ShardFetcher fetcher_{state_, applier_, fetch_tracker_};
   RowSizeService row_sizes_{reader_};
   ShardService shard_service_{state_, reader_, row_sizes_};
   CheckpointSender checkpoint_sender_{state_};

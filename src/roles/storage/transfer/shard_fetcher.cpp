@@ -83,12 +83,12 @@ Task<> ShardFetcher::fetch_incomplete_ranges() {
       continue;
     }
     const Instant start_time = state_.get_runtime().get_time();
-    applier_.begin_fetch();
+    tracker_.begin_fetch();
     std::vector<Task<bool>> fetches;
     fetches.reserve(ranges.size());
     for (const KeyRange& range : ranges) fetches.push_back(fetch_in_slot(range, fetches.size()));
     const std::vector<bool> successes = co_await run_all(std::move(fetches));
-    applier_.end_fetch();
+    tracker_.end_fetch();
     if (std::ranges::count(successes, true) > 0) continue;
     co_await sleep_for(kRetryDelay);
     stall_ += state_.get_runtime().get_time() - start_time;
@@ -133,8 +133,8 @@ Task<bool> ShardFetcher::fetch_in_slot(KeyRange range, size_t slot) {
 
 // A failure only wastes space, because a later fetch of the range replaces its rows.
 Task<> ShardFetcher::delete_cancelled_rows() {
-  for (const KeyRange& range : applier_.take_cancelled_ranges()) {
-    if (applier_.try_release_range(range)) static_cast<void>(co_await replace_rows(range, {}));
+  for (const KeyRange& range : tracker_.take_cancelled_ranges()) {
+    if (tracker_.try_release_range(range)) static_cast<void>(co_await replace_rows(range, {}));
   }
 }
 
@@ -148,7 +148,7 @@ std::vector<KeyRange> ShardFetcher::choose_ranges() {
     if (!state_.shards.is_incomplete_since(range, state_.versions.get_committed())) continue;
     for (const auto shard : shards.find_intersecting(range.begin, range.end)) {
       KeyRange part = shard.get_range().intersect(range);
-      if (!applier_.try_release_range(part)) continue;
+      if (!tracker_.try_release_range(part)) continue;
       const NodeId relay = find_relay(part.begin).value_or(state_.context.node).id;
       ranges_by_turn.emplace(counts_by_relay[relay]++, std::move(part));
     }
@@ -236,7 +236,7 @@ Task<Status> ShardFetcher::fetch_pages(rpc::Endpoint source, KeyRange range, Bat
     if (!has_memory) break;
     // Each page also covers what the range may have grown by, outside both limits. Otherwise the
     // fetch would never overtake appends that are faster than its rate.
-    const size_t growth_bytes = applier_.take_deferred_byte_count();
+    const size_t growth_bytes = tracker_.take_deferred_byte_count();
     request.byte_limit = state_.options.get_paced_page_bytes() + growth_bytes;
     request.arrival_timeout = batch.is_relayed && batch.pages.empty() ? kArrivalTimeout : 0s;
     Result<FetchPageReply> page = co_await fetch_page(source, request);
@@ -307,13 +307,33 @@ Task<Result<Version>> ShardFetcher::install_batch(const Batch& batch) {
   CIRRUS_CO_RETURN_IF_ERROR(status);
   const KeyRange range{batch.pages.front().range.begin, batch.pages.back().range.end};
   // A salvage may have given the range other rows meanwhile.
-  if (applier_.try_release_range(range)) {
+  if (tracker_.try_release_range(range)) {
     status = co_await replace_rows(range, batch.slot);
     CIRRUS_CO_RETURN_IF_ERROR(status);
-    const std::optional<Version> version = co_await applier_.install_pages(batch.pages);
+    const std::optional<Version> version = co_await install_pages(batch.pages);
     if (version.has_value()) co_return *version;
   }
   co_return make_error(ErrorCode::unavailable, "the move was cancelled");
+}
+
+// Makes the adjacent `pages` complete at the next version, and writes the mutations that followed
+// each of them. Returns that version, or nothing if they are obsolete.
+// Requires: the engine has their rows.
+Task<std::optional<Version>> ShardFetcher::install_pages(std::span<const FetchedPage> pages) {
+  FairSemaphore::Permit lock(applier_.get_writer_lock(), 0);
+  co_await lock.wait_until_granted();
+  const KeyRange range{pages.front().range.begin, pages.back().range.end};
+  if (!tracker_.is_fetch_current(range)) {
+    CIRRUS_PROBE("storage discards an obsolete page");
+    co_return std::nullopt;
+  }
+  const Version version = state_.versions.get_applied() + 1;
+  state_.rows.invalidate_range(range);
+  state_.shards.modify(version).set_copy_state(range, CopyState::complete);
+  tracker_.record_range_change(range, version);
+  const MutationList later_mutations = tracker_.list_later_mutations(pages);
+  co_await applier_.apply_mutations(later_mutations.get_encoded(), version);
+  co_return version;
 }
 
 }  // namespace cirrus::storage

@@ -12,7 +12,8 @@ namespace cirrus::storage {
 // no source pins a snapshot.
 class ShardFetcher {
  public:
-  ShardFetcher(ReplicaState& state, StreamApplier& applier) : state_(state), applier_(applier) {}
+  ShardFetcher(ReplicaState& state, StreamApplier& applier, FetchTracker& tracker)
+      : state_(state), applier_(applier), tracker_(tracker) {}
 
   Task<> fetch_incomplete_ranges();
 
@@ -45,6 +46,7 @@ class ShardFetcher {
   Task<> index_deadlines(const KeyValueList& rows);
   Task<Result<FetchPageReply>> fetch_page(rpc::Endpoint source, FetchPageRequest request);
   Task<Result<Version>> install_batch(const Batch& batch);
+  Task<std::optional<Version>> install_pages(std::span<const FetchedPage> pages);
   template <typename Function>
   Future<Status> run_loader_job(size_t slot, Function function);
   Task<Status> replace_rows(KeyRange range, std::optional<size_t> slot);
@@ -54,6 +56,7 @@ class ShardFetcher {
 
   ReplicaState& state_;
   StreamApplier& applier_;
+  FetchTracker& tracker_;
   // A failure rotates the source of its slot, and several rotate the ranges.
   std::array<size_t, kSlotCount> failure_counts_{};
   Instant relay_resume_time_ = Instant::min();

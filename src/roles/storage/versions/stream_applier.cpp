@@ -1,13 +1,10 @@
 #include "roles/storage/versions/stream_applier.h"
 
 #include "base/probe.h"
-#include "cluster/disaster_recovery/quarantine.h"
 #include "cluster/disaster_recovery/returned_logs.h"
 #include "roles/storage/persistence/early_clear.h"
-#include "roles/storage/transfer/copy_confirmation.h"
 #include "roles/storage/transfer/stream_spool.h"
 #include "runtime/combinators.h"
-#include "runtime/disk_space.h"
 #include "runtime/ticks.h"
 
 namespace cirrus::storage {
@@ -17,7 +14,6 @@ constexpr Duration kDecayInterval = 100ms;
 constexpr Duration kPersistenceRequestInterval = 50ms;
 // A node that catches up after a reboot would otherwise report a burst, and shards would move.
 constexpr Version kMaxTrafficAge = 5 * kVersionsPerSecond;
-constexpr size_t kMaxDeferredBytes = 32 * kMebibyte;
 constexpr size_t kMaxConcurrentLoadCount = 32;
 
 void prefetch_rows(const RowTable& rows, MutationList::Iterator position) {
@@ -36,16 +32,6 @@ bool has_earlier_dropped_rows(const ShardMap& shards, const KeyRange& range, Ver
         is_outcome_bucket(tenant) && get_tenant_of_key(part.range.end) == tenant;
     return part.state.dropped_version != 0 && part.state.dropped_version < version && !is_in_bucket;
   });
-}
-
-// One confirmation suffices for rows that make way for a fetch, and for those of a cancelled move:
-// their deletion leaves the range with all the copies that it had before that move.
-DeletionPurpose choose_deletion_purpose(const ShardMap& shards, const KeyRange& range) {
-  const bool is_replaceable =
-      std::ranges::all_of(shards.list_intersecting(range), [](const ShardRecord& part) {
-        return part.state.copy == CopyState::incomplete || part.state.was_never_owned;
-      });
-  return is_replaceable ? DeletionPurpose::replace_copy : DeletionPurpose::free_space;
 }
 
 // The plan replaces the team of a copy that lacks its newest version, and a copy that had followed
@@ -170,9 +156,7 @@ Task<> StreamApplier::consume_batch(std::shared_ptr<const ClusterView> view,
   if (state_.termination.is_stranded()) co_return;
   co_await wait_for_memory();
   // A fetch that waits for a stalled disk keeps all later mutations of incomplete ranges.
-  if (fetch_version_ != kNever && deferred_byte_count_ > kMaxDeferredBytes) {
-    co_await fetch_ended_.wait();
-  }
+  if (fetches_.is_full()) co_await fetches_.wait_for_fetch_end();
 }
 
 void StreamApplier::report_demand() {
@@ -255,11 +239,7 @@ void StreamApplier::roll_back(Version version) {
   state_.rows.roll_back(version);
   state_.shards.roll_back(version);
   state_.tenants.roll_back(version);
-  while (!deferred_mutations_.empty() && deferred_mutations_.back().version > version) {
-    deferred_mutations_.pop_back();
-  }
-  std::erase_if(recent_range_changes_,
-                [&](const Span& change) { return change.version > version; });
+  fetches_.roll_back(version);
   state_.versions.roll_back(version);
   shards_changed_.notify_all();
 }
@@ -269,11 +249,7 @@ void StreamApplier::advance_versions(Version applied_version, Version log_commit
   state_.versions.mark_applied(applied_version);
   abandon_lost_clears();
   state_.versions.mark_committed(log_committed_version, state_.context.views.get()->state);
-  const Version committed = state_.versions.get_committed();
-  while (!deferred_mutations_.empty() &&
-         deferred_mutations_.front().version <= std::min(committed, fetch_version_)) {
-    deferred_mutations_.pop_front();
-  }
+  fetches_.discard_committed_mutations();
   state_.memory.request_eviction();
 }
 
@@ -296,7 +272,8 @@ Task<> StreamApplier::apply_mutations(BytesView encoded, Version version) {
     if (count++ % RowPrefetcher::kCapacity == 0) prefetch_rows(state_.rows, position);
     ++mutation_count_;
     if (is_slice_full(position->value)) co_await yield_to_event_loop();
-    if (defer_if_incomplete(*position, version) || apply_mutation(*position, version)) continue;
+    if (fetches_.defer_if_incomplete(*position, version) || apply_mutation(*position, version))
+      continue;
     co_await stop_at_undecodable_mutation(position->type, version);
   }
   if (keys_to_load_.empty()) co_return;
@@ -324,21 +301,6 @@ Task<> StreamApplier::stop_at_undecodable_mutation(MutationType type, Version ve
                            "this node if a later software version wrote it",
                            state_.team, static_cast<int>(type), version);
   co_await sleep_forever();
-}
-
-// Returns whether the mutation is of one key in an incomplete range, so that nothing else remains.
-bool StreamApplier::defer_if_incomplete(const MutationView& mutation, Version version) {
-  const ShardMap& shards = state_.shards.get_latest();
-  if (!shards.has_incomplete_range() || mutation.type == MutationType::control) return false;
-  const bool is_range = mutation.type == MutationType::clear_range;
-  const bool is_complete =
-      is_range ? shards.has_copy_state(mutation.key, mutation.value, CopyState::complete)
-               : shards.get_copy_state(mutation.key) == CopyState::complete;
-  if (is_complete) return false;
-  deferred_mutations_.push_back(
-      {version, mutation.type, Bytes(mutation.key), Bytes(mutation.value)});
-  deferred_byte_count_ += mutation.key.size() + mutation.value.size();
-  return !is_range || KeyRangeView{mutation.key, mutation.value}.is_single_key();
 }
 
 bool StreamApplier::apply_mutation(const MutationView& mutation, Version version) {
@@ -385,7 +347,7 @@ void StreamApplier::clear_complete_parts(BytesView begin, BytesView end, Version
          state_.shards.get_latest().list_awaiting_clear({Bytes(begin), Bytes(end)})) {
       CIRRUS_PROBE("a clear completes a range whose rows were deleted early");
       state_.shards.modify(version).assign(part, {CopyState::complete, state.is_owned});
-      record_range_change(part, version);
+      fetches_.record_range_change(part, version);
     }
   }
   const ShardMap& shards = state_.shards.get_latest();
@@ -457,7 +419,7 @@ bool StreamApplier::apply_control(BytesView encoded, Version version) {
 
 void StreamApplier::drop_range(const KeyRange& range, Version version) {
   for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
-    if (state.copy == CopyState::incomplete) cancelled_ranges_.push_back(part);
+    if (state.copy == CopyState::incomplete) fetches_.record_cancellation(part);
   }
   const bool are_rows_current = !state_.versions.get_uncorrected_seed(version - 1).has_value() &&
                                 !state_.versions.find_unsalvaged_fork(version - 1).has_value();
@@ -472,79 +434,8 @@ void StreamApplier::clear_dropped_rows(const KeyRange& range, Version version,
     if (state.dropped_version == 0 || state.dropped_version > max_dropped_version) continue;
     state_.shards.modify(version).assign(part, {state.copy, state.is_owned});
     clear_range(part.begin, part.end, version);
-    record_range_change(part, version);
+    fetches_.record_range_change(part, version);
   }
-}
-
-// Each shard is confirmed by itself, so that an unavailable team delays no other deletion.
-Task<> StreamApplier::delete_dropped_rows() {
-  // The first version of a seeded team restores dropped rows, and the copy may be just before it.
-  co_await state_.versions.wait_until_applied(state_.versions.get_durable() + 1, kNoTimeout);
-  while (true) {
-    const std::vector<HeldRange> shards = list_dropped_shards();
-    if (shards.empty()) co_await shards_changed_.wait();
-    for (const HeldRange& shard : shards) {
-      // A recovery plan may need the rows for as long as the disk shows them as a current copy.
-      // A batch that waits for space is the exception, because it may need this deletion.
-      state_.versions.request_durability(shard.dropped_version);
-      const bool is_persisted = state_.versions.get_durable() >= shard.dropped_version;
-      if (!is_persisted && !state_.memory.is_batch_awaiting_space()) continue;
-      const std::vector<HeldRange> ranges{shard};
-      const DeletionPurpose purpose =
-          choose_deletion_purpose(state_.shards.get_latest(), shard.range);
-      const bool is_confirmed =
-          co_await confirm_other_copies(state_.context, ranges, shard.dropped_version, purpose);
-      if (!is_confirmed) continue;
-      if (may_hold_lost_rows(shard)) co_await quarantine_dropped_rows();
-      FairSemaphore::Permit lock(writer_lock_, 0);
-      co_await lock.wait_until_granted();
-      if (may_hold_lost_rows(shard)) continue;
-      clear_dropped_rows(shard.range, state_.versions.get_applied() + 1, shard.dropped_version);
-    }
-    co_await sleep_for(kConfirmationInterval);
-  }
-}
-
-// After a salvage, the owner may confirm a range that is empty, or older than the dropped rows.
-bool StreamApplier::may_hold_lost_rows(const HeldRange& dropped) const {
-  const Metadata& metadata = state_.context.metadata.get_metadata();
-  return metadata.is_salvage_pending(state_.context.views.get()->state.history) ||
-         (quarantined_version_ < dropped.dropped_version &&
-          dropped.dropped_version < metadata.get_last_replacement_version());
-}
-
-// Quarantines a checkpoint of the engine, once for each salvage.
-Task<> StreamApplier::quarantine_dropped_rows() {
-  const Metadata& metadata = state_.context.metadata.get_metadata();
-  if (metadata.is_salvage_pending(state_.context.views.get()->state.history)) co_return;
-  const Version version = metadata.get_last_replacement_version();
-  state_.versions.request_durability(version);
-  co_await state_.versions.wait_until_durable(version);
-  Runtime& runtime = state_.get_runtime();
-  const uint64_t id = runtime.get_random().draw_bits();
-  Task<Status> job = run_when_space_permits(
-      runtime, DiskLane::storage_background,
-      [&file_system = runtime.get_disk().get_file_system(), engine = state_.engine, id] {
-        return quarantine_checkpoint(file_system, *engine, id);
-      });
-  const Status status = co_await std::move(job);
-  if (!status.is_ok()) co_return state_.termination.fail(status.get_error());
-  quarantined_version_ = version;
-  runtime.log(Severity::error, "storage_quarantined",
-              "a salvage may have lost rows that had left team {}; a checkpoint is now in {}{:x}",
-              state_.team, kQuarantinePrefix, id);
-}
-
-std::vector<HeldRange> StreamApplier::list_dropped_shards() const {
-  std::vector<HeldRange> dropped;
-  const RangeMap<Shard>& shards = state_.context.metadata.get_metadata().get_shards();
-  for (const auto& [range, state] : state_.shards.get_latest().list_records()) {
-    if (state.dropped_version == 0) continue;
-    for (const auto shard : shards.find_intersecting(range.begin, range.end)) {
-      dropped.push_back({shard.get_range().intersect(range), false, true, state.dropped_version});
-    }
-  }
-  return dropped;
 }
 
 // Counts one more row in the current slice.
@@ -559,74 +450,6 @@ Task<> StreamApplier::yield_to_event_loop() {
   co_await wait_for_phase(TurnPhase::next_turn);
   // The rows of one version can take many times the size of its mutations.
   co_await wait_for_memory();
-}
-
-void StreamApplier::end_fetch() {
-  fetch_version_ = kNever;
-  fetch_ended_.notify_all();
-}
-
-void StreamApplier::record_range_change(const KeyRange& range, Version version) {
-  std::erase_if(recent_range_changes_, [this](const Span& change) {
-    return change.version <= state_.rows.get_evictable_version();
-  });
-  recent_range_changes_.push_back({range, version});
-}
-
-bool StreamApplier::try_release_range(const KeyRange& range) {
-  // The next opening of the engine would delete the rows of a range that it lists as awaiting.
-  if (!state_.shards.get_at(state_.versions.get_durable()).list_awaiting_clear(range).empty()) {
-    state_.versions.request_durability(
-        state_.shards.get_change_version(state_.versions.get_applied()));
-    return false;
-  }
-  for (const auto& [part, state] : state_.shards.get_latest().list_intersecting(range)) {
-    if (state.copy == CopyState::complete || state.dropped_version != 0) return false;
-  }
-  Version last_change_version = 0;
-  for (const Span& change : recent_range_changes_) {
-    if (change.range.intersect(range).is_empty()) continue;
-    last_change_version = std::max(last_change_version, change.version);
-  }
-  state_.versions.request_durability(last_change_version);
-  return last_change_version <= state_.rows.get_evictable_version();
-}
-
-MutationList StreamApplier::list_later_mutations(std::span<const FetchedPage> pages) const {
-  const auto get_end = [](const FetchedPage& page) -> const Bytes& { return page.range.end; };
-  MutationList mutations;
-  for (const auto& [version, type, key, value] : deferred_mutations_) {
-    auto page = std::ranges::upper_bound(pages, key, {}, get_end);
-    if (type != MutationType::clear_range) {
-      if (page != pages.end() && page->range.begin <= key && page->version < version) {
-        CIRRUS_PROBE("storage replays a mutation onto a fetched page");
-        mutations.push_back({type, key, value});
-      }
-      continue;
-    }
-    for (; page != pages.end() && page->range.begin < value; ++page) {
-      const KeyRange cleared = page->range.intersect({key, value});
-      if (page->version < version) mutations.push_back({type, cleared.begin, cleared.end});
-    }
-  }
-  return mutations;
-}
-
-Task<std::optional<Version>> StreamApplier::install_pages(std::span<const FetchedPage> pages) {
-  FairSemaphore::Permit lock(writer_lock_, 0);
-  co_await lock.wait_until_granted();
-  const KeyRange range{pages.front().range.begin, pages.back().range.end};
-  if (!state_.shards.is_incomplete_since(range, fetch_version_)) {
-    CIRRUS_PROBE("storage discards an obsolete page");
-    co_return std::nullopt;
-  }
-  const Version version = state_.versions.get_applied() + 1;
-  state_.rows.invalidate_range(range);
-  state_.shards.modify(version).set_copy_state(range, CopyState::complete);
-  record_range_change(range, version);
-  const MutationList later_mutations = list_later_mutations(pages);
-  co_await apply_mutations(later_mutations.get_encoded(), version);
-  co_return version;
 }
 
 }  // namespace cirrus::storage
