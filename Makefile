@@ -19,9 +19,14 @@ CIRRUSKV_TEST_PORTS ?= 20000-29999
 
 # How long each fuzzer runs.
 FUZZ_SECONDS ?= 30
+FUZZ_OPTIONS := -rss_limit_mb=2048 -malloc_limit_mb=256 -len_control=0 -max_len=1024 -detect_leaks=0
+# The inputs of each fuzzer in `make test-sanitizers`. Without coverage feedback they grow only within
+# one chain of -mutate_depth mutations. -use_cmp=1 would make them depend on addresses.
+FIXED_FUZZ_OPTIONS := -seed=1 -runs=20000 -mutate_depth=500 -use_cmp=0
+FUZZERS := $(basename $(notdir $(wildcard tests/fuzz/*.cpp)))
 
 .PHONY: build run package fuzz test test-unit test-simulator test-sanitizers test-cluster test-histories lint format \
-        test-known-issues packages test-packages clean
+        test-known-issues test-mutations packages test-packages clean
 .NOTPARALLEL:
 
 build: packages
@@ -35,7 +40,7 @@ package: build
 	cpack --config build/CPackConfig.cmake -B build
 	cpack --config build/CPackClientConfig.cmake -B build
 
-test: test-unit test-simulator test-cluster test-histories test-known-issues
+test: test-unit test-simulator test-mutations test-cluster test-histories test-known-issues
 
 test-unit: build
 	cmake --build build --parallel $(JOBS) --target unit_tests
@@ -46,13 +51,18 @@ test-simulator: build
 	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine model
 	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine rocksdb
 	build/bin/cirruskv-sim --seeds $(REPLAY_SEEDS) --jobs $(JOBS) --rerun --engine native
+
+test-mutations: build
 	python3 scripts/run_mutations.py --check
+	python3 scripts/run_mutations.py --sample --jobs $(JOBS)
 
 test-sanitizers: build $(VENV)
 	test -f build/sanitize/build.ninja || cmake --preset sanitize
-	cmake --build build/sanitize --parallel $(JOBS) --target cirruskv-sim fdb_c unit_tests
+	cmake --build build/sanitize --parallel $(JOBS) --target cirruskv-sim fdb_c unit_tests fuzzers
 	ctest --test-dir build/sanitize --parallel $(JOBS) --output-on-failure
 	build/sanitize/bin/cirruskv-sim --seeds $(SANITIZER_SEEDS) --jobs $(JOBS)
+	printf '%s\n' $(FUZZERS) | xargs -P $(JOBS) -I {} build/sanitize/bin/{} $(FUZZ_OPTIONS) \
+	  $(FIXED_FUZZ_OPTIONS) -verbosity=0 -artifact_prefix=build/sanitize/{}-
 	test -f build/thread/build.ninja || cmake --preset thread
 	cmake --build build/thread --parallel $(JOBS) --target fdb_c
 	$(VENV)/bin/pytest tests/bindings -m sanitized_library
@@ -77,8 +87,7 @@ fuzz: packages
 	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 	set -e; for fuzzer in build/fuzz/bin/*_fuzzer; do \
 	  mkdir -p $$fuzzer.corpus; \
-	  $$fuzzer $$fuzzer.corpus -max_total_time=$(FUZZ_SECONDS) -rss_limit_mb=2048 \
-	    -malloc_limit_mb=256 -len_control=0 -max_len=1024 -timeout=60 -detect_leaks=0 \
+	  $$fuzzer $$fuzzer.corpus $(FUZZ_OPTIONS) -max_total_time=$(FUZZ_SECONDS) -timeout=60 \
 	    -artifact_prefix=build/fuzz/; \
 	done
 

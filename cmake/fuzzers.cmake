@@ -1,5 +1,6 @@
-# Each file tests/fuzz/<name>.cpp becomes the libFuzzer program <name>, in the `fuzz` preset only.
-if(NOT CIRRUS_SANITIZERS MATCHES "fuzzer-no-link")
+# Each file tests/fuzz/<name>.cpp becomes the libFuzzer program <name>, in the presets `fuzz` and
+# `sanitize`. The latter has no coverage feedback, so a seed always generates the same inputs.
+if(NOT CIRRUS_SANITIZERS MATCHES "address")
   return()
 endif()
 

@@ -1,35 +1,41 @@
 #!/usr/bin/env python3
 """Proves that the tests and the simulator catch the seeded bugs of tests/mutations/*.toml.
 
-Each mutation replaces one snippet of the source in a scratch copy of the repository. It must make
-its named unit test fail or, if it names none, one of the simulator's seeds.
+Each mutation replaces one snippet of the source. It must make its named unit test fail or, if it
+names none, one of the simulator's seeds. Only the objects that contain the snippet are compiled, in
+a temporary directory, and linked with the release build, which must not change during the run.
 """
 
 import argparse
 import fnmatch
+import functools
 import json
 import os
-import queue
 import re
-import shutil
+import shlex
+import signal
 import subprocess
 import sys
+import tempfile
 import tomllib
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from dataclasses import dataclass
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = REPOSITORY / "build"
+SAMPLE_PATH = REPOSITORY / "tests/mutations/sample.txt"
 SIMULATOR = "cirruskv-sim"
-TEST_TIMEOUT_SECONDS = 300
+# CPU time, so that the machine's load changes no verdict.
+TEST_CPU_LIMIT_SECONDS = 300
 SEED_CPU_LIMIT_SECONDS = 60
+# These end a mutant that deadlocks or allocates without a bound.
+TEST_TIMEOUT_SECONDS = 1800
+TEST_ADDRESS_SPACE_BYTES = 16 << 30
 MAX_DETAIL_LENGTH = 120
 TEST_DEFINITION = re.compile(r"^TEST(_F|_P)?\(\s*(\w+),\s*(\w+)\)", re.MULTILINE)
-
-# A mutation may leave a variable unused, which must not fail the build.
-IGNORE_WARNINGS = '#pragma clang diagnostic ignored "-Weverything"\n'
+TEST_START = re.compile(r"^\[ RUN +\] (\S+)", re.MULTILINE)
 
 
 @dataclass(frozen=True)
@@ -84,137 +90,203 @@ def find_filter_error(mutation: Mutation) -> str | None:
     return f"{mutation.name}: the filter {test_filter} matches no test in {directory}"
 
 
-class Workspace:
-    """A copy of the repository that keeps its build directory between runs."""
-
-    def __init__(self, directory: Path, job_count: int) -> None:
-        self.directory = directory
-        self.job_count = job_count
-        self.copy_sources()
-        self.run_tool("cmake", "--preset", "release")
-        self.unmutated_simulator = directory / "build/unmutated-simulator"
-        shutil.copy(self.build_program(SIMULATOR), self.unmutated_simulator)
-
-    def copy_sources(self) -> None:
-        ignore = shutil.ignore_patterns(".*", "build", "__pycache__", "node_modules", "target")
-        for name in ["src", "tests"]:
-            shutil.rmtree(self.directory / name, ignore_errors=True)
-        shutil.copytree(
-            REPOSITORY, self.directory, ignore=ignore, copy_function=shutil.copy, dirs_exist_ok=True
-        )
-
-    def run_tool(self, *command: str) -> None:
-        result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True)
-        if result.returncode != 0:
-            raise RuntimeError(f"{' '.join(command)} failed:\n{result.stdout}{result.stderr}")
-
-    def build_program(self, name: str) -> Path:
-        self.run_tool("cmake", "--build", "build", f"-j{self.job_count}", "--target", name)
-        return self.directory / "build/bin" / name
-
-    @contextmanager
-    def apply_mutation(self, mutation: Mutation) -> Iterator[None]:
-        path = self.directory / mutation.file
-        text = path.read_text()
-        path.write_text(IGNORE_WARNINGS + text.replace(mutation.original, mutation.replacement))
-        try:
-            yield
-        finally:
-            path.write_text(text)
-
-    def does_test_pass(self, test: str) -> bool:
-        program, test_filter = test.split()
-        command = [str(self.build_program(program)), f"--gtest_filter={test_filter}"]
-        try:
-            result = subprocess.run(command, capture_output=True, timeout=TEST_TIMEOUT_SECONDS)
-        except subprocess.TimeoutExpired:
-            return False
-        if b"[  PASSED  ] 0 tests." in result.stdout and result.returncode == 0:
-            raise RuntimeError(f"the filter {test_filter} runs no test of {program}")
-        return result.returncode == 0
-
-    def find_failure(self, program: Path, first: int, last: int) -> tuple[int, str] | None:
-        """Returns the lowest failing seed from `first` to `last`, and its first violation."""
-        options = f"--seeds {first}..{last} --jobs {self.job_count} --max-failures 1"
-        command = [str(program), *options.split(), f"--cpu-limit={SEED_CPU_LIMIT_SECONDS}"]
-        output = subprocess.run(command, capture_output=True, text=True, errors="replace").stdout
-        failed_seeds = json.loads(output.splitlines()[-1])["failed_seeds"]
-        if not failed_seeds:
-            return None
-        violation = output.partition(f"seed {failed_seeds[0]} failed: ")[2].partition("\n")[0]
-        return failed_seeds[0], violation
+def run_tool(*command: str | Path) -> str:
+    result = subprocess.run(command, cwd=BUILD_DIRECTORY, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"{command[0]} failed:\n{result.stdout}{result.stderr}")
+    return result.stdout
 
 
-def judge_by_test(workspace: Workspace, mutation: Mutation, test: str) -> Verdict:
-    if not workspace.does_test_pass(test):
-        return Verdict(False, f"{test} fails without the mutation")
-    with workspace.apply_mutation(mutation):
-        return Verdict(not workspace.does_test_pass(test), test)
+@functools.cache
+def resolve_build_path(path: str) -> Path:
+    return (BUILD_DIRECTORY / path).resolve()
 
 
-def judge_by_seeds(workspace: Workspace, mutation: Mutation, seed_count: int) -> Verdict:
-    with workspace.apply_mutation(mutation):
-        program = workspace.build_program(SIMULATOR)
+def replace_argument(command: list[str], option: str, value: Path) -> list[str]:
+    index = command.index(option) + 1
+    return [*command[:index], str(value), *command[index + 1 :]]
+
+
+class ReleaseBuild:
+    """The commands and dependencies of `programs`, which the constructor brings up to date."""
+
+    def __init__(self, programs: set[str], job_count: int) -> None:
+        run_tool("ninja", f"-j{job_count}", *programs)
+        self.link_commands: dict[str, list[str]] = {}
+        self.program_objects: dict[str, set[str]] = {}
+        for program in programs:
+            commands = run_tool("ninja", "-t", "commands", f"bin/{program}")
+            self.link_commands[program] = shlex.split(commands.splitlines()[-1].split("&&")[1])
+            self.program_objects[program] = set(re.findall(r" -o (\S+\.o) ", commands))
+
+        self.compile_commands: dict[str, list[str]] = {}
+        for entry in json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text()):
+            command = shlex.split(entry["command"])
+            self.compile_commands[command[command.index("-o") + 1]] = command
+
+        self.dependent_objects: defaultdict[Path, set[str]] = defaultdict(set)
+        for record in run_tool("ninja", "-t", "deps").split("\n\n"):
+            for path in re.findall(r"^ +(.*/src/.+)$", record, re.MULTILINE):
+                self.dependent_objects[resolve_build_path(path)].add(record.partition(":")[0])
+
+    def find_objects(self, mutation: Mutation, program: str) -> list[str]:
+        path = REPOSITORY / mutation.file
+        return sorted(self.dependent_objects[path] & self.program_objects[program])
+
+    def build_mutant(self, mutation: Mutation, program: str, directory: Path) -> Path:
+        original_path, mutated_path = REPOSITORY / mutation.file, directory / mutation.file
+        mutated_path.parent.mkdir(parents=True)
+        text = original_path.read_text()
+        mutated_path.write_text(text.replace(mutation.original, mutation.replacement))
+
+        mutant_path = directory / program
+        linker, *link_arguments = replace_argument(self.link_commands[program], "-o", mutant_path)
+        object_names = self.find_objects(mutation, program)
+        if not object_names:
+            raise RuntimeError(f"{program} does not depend on {mutation.file}")
+        object_paths = [directory / f"{index}.o" for index in range(len(object_names))]
+        for object_name, object_path in zip(object_names, object_paths, strict=True):
+            command = replace_argument(self.compile_commands[object_name], "-o", object_path)
+            if resolve_build_path(command[command.index("-c") + 1]) == original_path:
+                command = replace_argument(command, "-c", mutated_path)
+            # -w: a mutation may leave a variable unused.
+            run_tool(command[0], f"-I{directory}/src", *command[1:], "-w", "-g0")
+        # The linker takes no member of an archive whose symbols an earlier object has defined.
+        inputs = [argument for argument in link_arguments if argument not in object_names]
+        run_tool(linker, *object_paths, *inputs, "-Wl,--strip-all,--threads=1")
+        return mutant_path
+
+
+def find_failing_test(program: Path, test_filter: str) -> str | None:
+    """Returns the first test that fails, crashes or exceeds a limit."""
+    limits = ["timeout", "--foreground", str(TEST_TIMEOUT_SECONDS), "prlimit", "--core=0"]
+    limits += [f"--cpu={TEST_CPU_LIMIT_SECONDS}", f"--as={TEST_ADDRESS_SPACE_BYTES}"]
+    command = [*limits, str(program), f"--gtest_filter={test_filter}", "--gtest_fail_fast"]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace")
+    if result.returncode in (-signal.SIGINT, -signal.SIGTERM):
+        raise RuntimeError(f"{program.name} was interrupted by signal {-result.returncode}")
+    # After a failure, --gtest_fail_fast starts the remaining tests only to skip them.
+    test_names: list[str] = TEST_START.findall(result.stdout.partition("[  FAILED  ]")[0])
+    if not test_names:
+        raise RuntimeError(f"the filter {test_filter} runs no test of {program.name}")
+    return None if result.returncode == 0 else test_names[-1]
+
+
+def find_failing_seed(
+    program: Path, first: int, last: int, job_count: int
+) -> tuple[int, str] | None:
+    """Returns the lowest failing seed from `first` to `last`, and its first violation."""
+    options = f"--seeds {first}..{last} --jobs {job_count} --max-failures 1"
+    command = [str(program), *options.split(), f"--cpu-limit={SEED_CPU_LIMIT_SECONDS}"]
+    output = subprocess.run(command, capture_output=True, text=True, errors="replace").stdout
+    failed_seeds = json.loads(output.splitlines()[-1])["failed_seeds"]
+    if not failed_seeds:
+        return None
+    violation = output.partition(f"seed {failed_seeds[0]} failed: ")[2].partition("\n")[0]
+    return failed_seeds[0], violation
+
+
+def judge_by_test(mutant: Path, unmutated_program: Path, test_filter: str) -> Verdict:
+    test_name = find_failing_test(mutant, test_filter)
+    if test_name is None:
+        return Verdict(False, f"{test_filter} passes")
+    if find_failing_test(unmutated_program, test_name) is not None:
+        return Verdict(False, f"{test_name} fails without the mutation")
+    return Verdict(True, test_name)
+
+
+def judge_by_seeds(mutant: Path, unmutated_program: Path, arguments: argparse.Namespace) -> Verdict:
     first_seed = 1
-    while first_seed <= seed_count:
-        failure = workspace.find_failure(program, first_seed, seed_count)
+    while first_seed <= arguments.seeds:
+        failure = find_failing_seed(mutant, first_seed, arguments.seeds, arguments.seed_jobs)
         if failure is None:
             break
         seed, violation = failure
-        if workspace.find_failure(workspace.unmutated_simulator, seed, seed) is None:
+        if find_failing_seed(unmutated_program, seed, seed, 1) is None:
             return Verdict(True, f"seed {seed}: {violation[:MAX_DETAIL_LENGTH]}")
         first_seed = seed + 1
-    return Verdict(False, f"no failure in {seed_count} seeds")
+    return Verdict(False, f"no failure in {arguments.seeds} seeds")
+
+
+def get_program(mutation: Mutation) -> str:
+    return SIMULATOR if mutation.test is None else mutation.test.split()[0]
 
 
 def judge_mutation(
-    workspace: Workspace, mutation: Mutation, arguments: argparse.Namespace
+    build: ReleaseBuild, mutation: Mutation, arguments: argparse.Namespace
 ) -> Verdict:
+    program = get_program(mutation)
+    unmutated_program = BUILD_DIRECTORY / "bin" / program
     try:
-        if mutation.test is None or arguments.by_seeds:
-            return judge_by_seeds(workspace, mutation, arguments.seeds)
-        return judge_by_test(workspace, mutation, mutation.test)
+        with tempfile.TemporaryDirectory(prefix="mutation-", dir=BUILD_DIRECTORY) as directory:
+            mutant = build.build_mutant(mutation, program, Path(directory))
+            if mutation.test is None:
+                return judge_by_seeds(mutant, unmutated_program, arguments)
+            return judge_by_test(mutant, unmutated_program, mutation.test.split()[1])
     except RuntimeError as error:
         return Verdict(False, f"error: {error}")
 
 
-def count_caught(mutations: list[Mutation], arguments: argparse.Namespace) -> int:
-    """Prints each verdict as soon as it is known."""
-    idle_workspaces: queue.SimpleQueue[Workspace] = queue.SimpleQueue()
-    for index in range(arguments.workspaces):
-        idle_workspaces.put(Workspace(arguments.directory.resolve() / str(index), arguments.jobs))
+def count_missed(mutations: list[Mutation], arguments: argparse.Namespace) -> int:
+    """Prints each verdict as soon as it is known, and appends it to `arguments.results`."""
+    build = ReleaseBuild(set(map(get_program, mutations)), arguments.jobs)
 
-    def is_caught(mutation: Mutation) -> bool:
-        workspace = idle_workspaces.get()
-        try:
-            verdict = judge_mutation(workspace, mutation, arguments)
-        finally:
-            idle_workspaces.put(workspace)
-        label = "caught" if verdict.is_caught else "MISSED"
-        print(f"{label} {mutation.name}: {verdict.detail}\n", end="", flush=True)
-        return verdict.is_caught
+    def estimate_cost(mutation: Mutation) -> tuple[bool, int]:
+        return mutation.test is None, len(build.find_objects(mutation, get_program(mutation)))
 
-    with ThreadPoolExecutor(arguments.workspaces) as executor:
-        return sum(executor.map(is_caught, mutations))
+    missed_count = 0
+    executor = ThreadPoolExecutor(arguments.jobs)
+    try:
+        names = {
+            executor.submit(judge_mutation, build, mutation, arguments): mutation.name
+            for mutation in sorted(mutations, key=estimate_cost)
+        }
+        for future in as_completed(names):
+            verdict = future.result()
+            missed_count += not verdict.is_caught
+            line = (
+                f"{'caught' if verdict.is_caught else 'MISSED'} {names[future]}: {verdict.detail}"
+            )
+            print(line, flush=True)
+            if arguments.results:
+                with arguments.results.open("a") as results_file:
+                    print(line, file=results_file)
+    finally:
+        executor.shutdown(cancel_futures=True)
+    return missed_count
+
+
+def read_caught_names(results_path: Path | None) -> set[str]:
+    if results_path is None or not results_path.exists():
+        return set()
+    return set(re.findall(r"^caught (\S+):", results_path.read_text(), re.MULTILINE))
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", nargs="*", default=["*"], help="mutation names, with wildcards")
     parser.add_argument("--check", action="store_true", help="only match snippets and test filters")
+    parser.add_argument("--sample", action="store_true", help=f"only those of {SAMPLE_PATH.name}")
     parser.add_argument("--by-seeds", action="store_true", help="ignore the named tests")
     parser.add_argument("--seeds", type=int, default=2000, help="the most seeds for each mutation")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="for each workspace")
-    parser.add_argument("--workspaces", type=int, default=1, help="mutations to judge at once")
-    parser.add_argument("--directory", type=Path, default=REPOSITORY / "build/mutations")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="mutations at once")
+    parser.add_argument("--seed-jobs", type=int, default=1, help="seeds at once for each mutation")
+    parser.add_argument(
+        "--results",
+        type=Path,
+        help="append the verdicts here, and skip the mutations it has caught",
+    )
     return parser.parse_args()
 
 
 def main() -> int:
     arguments = parse_arguments()
-    mutations = load_mutations(arguments.patterns)
+    sample_names = SAMPLE_PATH.read_text().split()
+    mutations = load_mutations(sample_names if arguments.sample else arguments.patterns)
     errors = [error for mutation in mutations if (error := find_snippet_error(mutation))]
     errors += [error for mutation in mutations if (error := find_filter_error(mutation))]
+    unknown_names = set(sample_names) - {mutation.name for mutation in load_mutations(["*"])}
+    errors += [f"{SAMPLE_PATH.name}: no mutation has the name {name}" for name in unknown_names]
     if not mutations:
         errors.append(f"no mutation has a name that matches {arguments.patterns}")
     if errors:
@@ -224,9 +296,15 @@ def main() -> int:
         print(f"{len(mutations)} mutations match the source")
         return 0
 
-    caught_count = count_caught(mutations, arguments)
-    print(f"{caught_count} of {len(mutations)} mutations caught")
-    return 0 if caught_count == len(mutations) else 1
+    caught_names = read_caught_names(arguments.results)
+    remaining_mutations = [
+        replace(mutation, test=None) if arguments.by_seeds else mutation
+        for mutation in mutations
+        if mutation.name not in caught_names
+    ]
+    missed_count = count_missed(remaining_mutations, arguments) if remaining_mutations else 0
+    print(f"{len(mutations) - missed_count} of {len(mutations)} mutations caught")
+    return 0 if missed_count == 0 else 1
 
 
 if __name__ == "__main__":

@@ -1,27 +1,38 @@
-"""Upgrades a cluster of release 0.3.0, whose build directory $CIRRUSKV_PREVIOUS_BUILD names."""
+"""Upgrades the archived cluster of each disk format, and running clusters of release 0.3.0.
 
+The latter run with `-m manual`, and need that release's build in $RELEASE_0_3_BUILD_DIRECTORY.
+"""
+
+import contextlib
 import os
 import re
 import subprocess
 from pathlib import Path
 
+import data_directory_fixture as content
 import harness
 import pytest
+from archived_cluster import (
+    ARCHIVED_FORMATS,
+    CURRENT_FORMAT,
+    extract_archive,
+    move_coordinators,
+    read_tenant,
+    run_nodes,
+)
 from harness import UNTIL_INTERRUPTED, finish_bench, wait_for_measured_commits, wait_until
 
-PREVIOUS_BUILD = Path(os.environ.get("CIRRUSKV_PREVIOUS_BUILD", ""))
+PREVIOUS_BUILD = Path(os.environ.get("RELEASE_0_3_BUILD_DIRECTORY", ""))
 CURRENT_PROGRAM = harness.CIRRUSKV
 PREVIOUS_PROGRAM = PREVIOUS_BUILD / "bin" / "cirruskv"
 LOAD_ARGUMENTS = ("--tenants", 8, "--keys", 4000, "--clients", 16, "--processes", 1)
 NODE_REFUSAL = "runs CirrusKV 0.3.0 or older"
 
-pytestmark = pytest.mark.skipif(
-    "CIRRUSKV_PREVIOUS_BUILD" not in os.environ, reason="CIRRUSKV_PREVIOUS_BUILD is not set"
-)
-
 
 @pytest.fixture
 def select_program(monkeypatch):
+    if not PREVIOUS_PROGRAM.exists():
+        pytest.skip("RELEASE_0_3_BUILD_DIRECTORY names no build")
     monkeypatch.setattr(harness, "CIRRUSKV", PREVIOUS_PROGRAM)
     return lambda program: monkeypatch.setattr(harness, "CIRRUSKV", program)
 
@@ -33,6 +44,33 @@ def wait_for_outage(bench):
     raise AssertionError(f"{bench.args} has ended")
 
 
+def test_each_earlier_disk_format_has_an_archive():
+    assert set(ARCHIVED_FORMATS.values()) == set(range(1, CURRENT_FORMAT))
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVED_FORMATS)
+def test_upgraded_archive_keeps_old_and_new_commits_through_a_kill(archive_name, tmp_path):
+    cluster = extract_archive(f"{archive_name}.tar.xz", tmp_path)
+    library = harness.BUILD_DIRECTORY / "lib" / "libfdb_c.so"
+    with contextlib.ExitStack() as cleanup:
+        with run_nodes(cluster) as addresses:
+            move_coordinators(cluster, addresses)
+            cluster.wait_until_healthy()
+            arguments = ("--library", library, *LOAD_ARGUMENTS, *UNTIL_INTERRUPTED)
+            bench = cleanup.enter_context(cluster.spawn("bench", *arguments))
+            cleanup.callback(bench.kill)
+            wait_for_measured_commits(bench, timeout_seconds=60)
+        wait_for_outage(bench)
+        with run_nodes(cluster):
+            wait_for_measured_commits(bench, timeout_seconds=120)
+            finish_bench(bench)
+            cluster.wait_until_healthy()
+            for tenant_name in content.TENANT_NAMES:
+                assert read_tenant(cluster, tenant_name) == content.make_expected_lines(tenant_name)
+            assert "All replicas agree" in cluster.run("verify").stdout
+
+
+@pytest.mark.manual
 @pytest.mark.parametrize("tls_arguments", [(), ("--tls",)], ids=["plaintext", "tls"])
 @pytest.mark.parametrize(
     "client_build", [PREVIOUS_BUILD, harness.BUILD_DIRECTORY], ids=["previous", "current"]
@@ -56,6 +94,7 @@ def test_client_library_commits_through_the_upgrade(
     assert "All replicas agree" in cluster.run("verify").stdout
 
 
+@pytest.mark.manual
 def test_previous_tool_starts_no_history(select_program, make_cluster):
     select_program(CURRENT_PROGRAM)
     cluster = make_cluster("--stateless-nodes", 5, "--log-nodes", 3, "--storage-nodes", 3)
@@ -70,6 +109,7 @@ def test_previous_tool_starts_no_history(select_program, make_cluster):
         assert result.returncode == 1 and "need cirruskv 0.4.0 or newer" in result.stderr
 
 
+@pytest.mark.manual
 def test_nodes_of_both_versions_refuse_each_other(select_program, make_cluster):
     cluster = make_cluster("--combined-nodes", 3)
     cluster.run("shell", "-e", "set key value")

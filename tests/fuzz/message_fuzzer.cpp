@@ -13,6 +13,11 @@
 namespace cirrus {
 namespace {
 
+struct ErrorMessage {
+  std::optional<Error> error;
+  CIRRUS_FIELDS((1, error));
+};
+
 template <typename Message>
 void check_round_trip(BytesView input) {
   const Result<Message> message = deserialize<Message>(input);
@@ -40,7 +45,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
                          ConfigureRequest, ControllerStatus, ClientView, ClusterView,
                          HeartbeatMessage, RecruitRoleRequest, RecruitLogRequest, VoteRequest,
                          RegisterState, ElectionState, AppendMessage, StreamBatch, MutationList,
-                         MetadataStreamEntry, SnapshotPart, std::optional<Error>>(
-      data[0], {data + 1, size - 1});
+                         MetadataStreamEntry, SnapshotPart, ErrorMessage>(data[0],
+                                                                          {data + 1, size - 1});
   return 0;
 }
