@@ -9,6 +9,8 @@ namespace cirrus {
 
 inline constexpr uint32_t kMaxClaimRowCount = 1000;
 inline constexpr Duration kMaxClaimWait = 60s;
+// Bounds the wait beyond the requested one while all rows are claimed.
+inline constexpr Duration kMaxContendedClaimWait = 5s;
 // A claim lapses after this time, even if its stream is open.
 inline constexpr Duration kClaimTimeout = 2s;
 // A waiting request gets a ClaimResult with `is_waiting` at once, and then at about this interval.

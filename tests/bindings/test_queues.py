@@ -82,6 +82,25 @@ def test_iteration_without_a_limit_returns_every_row(tenant):
     assert count_rows(tenant) == 2500
 
 
+@pytest.mark.parametrize("is_partition", [False, True])
+def test_directory_creation_before_the_read_claims_no_metadata(tenant, is_partition):
+    """A concurrent allocation can leave the counter of a former window, whose prefixes are used."""
+    layer = fdb.DirectoryLayer()
+    parent = layer.create(tenant, "parent", layer=b"partition" if is_partition else None)
+    parent.create(tenant, "first")
+    metadata = (parent._directory_layer if is_partition else layer)._node_subspace
+    counters = metadata[metadata.key()][b"hca"][0]
+    tenant[counters[64]] = (1).to_bytes(8, "little")
+    holder = tenant.create_transaction()
+    holder[SKIP_CLAIMED] = b"1"
+    parent.create(holder, "second")
+
+    tr = tenant.create_transaction()
+    tr[SKIP_CLAIMED] = b"1"
+    parent.create(tr, "third")
+    assert tr[counters[64]] == (2).to_bytes(8, "little")
+
+
 def test_unacknowledged_item_returns_after_its_visibility_timeout(tenant):
     queue = WorkQueue("jobs", visibility_timeout_seconds=0.5)
     queue.push_items(tenant, b"item")

@@ -225,13 +225,30 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
     limits.row_limit -= held_keys.size();
   }
   KeyRange unscanned = needed;
-  const Status claim = co_await claim_or_wait(attempt, unscanned, limits, should_wait);
+  // A node limits the wait of one request, but a read may send several.
+  const Duration timeout = kMaxContendedClaimWait +
+                           (attempt.has_requested_read_version() ? 0s : claims.get_empty_wait());
+  Status claim =
+      (co_await run_with_timeout(claim_or_wait(attempt, unscanned, limits, should_wait), timeout))
+          .value_or(Error{ErrorCode::timed_out, {}});
   // Without a claim a read-only consumer would never wait. After any other failure, the plain read
   // below reports the error or replaces the claim.
   if (claim.has_error(ErrorCode::permission_denied)) co_return claim.get_error();
-  const KeyRange scanned = options.is_reverse ? KeyRange{unscanned.end, needed.end}
-                                              : KeyRange{needed.begin, unscanned.begin};
-  const std::vector<Bytes> keys = select_claimed_keys(claims, scanned, options, writes);
+  KeyRange scanned;
+  std::vector<Bytes> keys;
+  // Without a byte limit, a caller may ignore has_more, as asList() of the Java binding does.
+  while (true) {
+    const KeyRange previously_scanned =
+        std::exchange(scanned, options.is_reverse ? KeyRange{unscanned.end, needed.end}
+                                                  : KeyRange{needed.begin, unscanned.begin});
+    keys = select_claimed_keys(claims, scanned, options, writes);
+    if (!claim.is_ok() || options.byte_limit != 0 || keys.size() >= options.row_limit ||
+        unscanned.is_empty() || scanned == previously_scanned) {
+      break;
+    }
+    limits.row_limit = options.row_limit - keys.size();
+    claim = co_await claim_rows(attempt, unscanned, limits, std::nullopt);
+  }
   const bool has_more =
       scanned != range || (options.row_limit != 0 && keys.size() == options.row_limit);
   const auto has_own_write = [&](const Bytes& key) {

@@ -27,11 +27,8 @@ class Claims {
 
   // Returns whether a read of `range` may skip rows. Only the first range since
   // reset_queue_range() and its parts may, because other reads may be those of a library that
-  // relies on seeing every row.
-  bool admit_range(const KeyRange& range) {
-    if (!queue_range_.has_value()) queue_range_ = range;
-    return queue_range_->begin <= range.begin && range.end <= queue_range_->end;
-  }
+  // relies on seeing every row. The metadata of a directory layer never becomes that range.
+  bool admit_range(const KeyRange& range);
   void reset_queue_range() { queue_range_.reset(); }
 
   void add_claim(rpc::Endpoint replica, uint64_t claim_id, rpc::Stream<ClaimResult> stream,
@@ -63,6 +60,7 @@ class Claims {
   std::vector<Claim> claims_;
   std::set<Bytes> keys_;
   std::optional<KeyRange> queue_range_;
+  std::optional<Bytes> directory_metadata_prefix_;  // Of the last read of an allocator.
 };
 
 }  // namespace cirrus::client

@@ -123,6 +123,14 @@ TEST_F(Claims, ALargeClaimSkipsTheRowsOfOthersAndCountsAsFewReads) {
   EXPECT_EQ(items.get_value()->size(), 1000 * 6);
 }
 
+TEST_F(Claims, AReadWithoutAByteLimitFillsItsRowLimit) {
+  push_numbered_items(0, 3000);
+  EXPECT_EQ(read(transaction_, 1200).size(), 1200 * 6);
+  EXPECT_EQ(read(other_, 1200, true).size(), 1200 * 6);
+  Transaction third(database_);
+  EXPECT_EQ(read(third, 1200).size(), 600 * 6);
+}
+
 TEST_F(Claims, ConsumersGetDifferentRowsAndAllCommit) {
   push_items("abcde");
   Transaction third(database_);
@@ -159,7 +167,7 @@ TEST_F(Claims, AnAttemptsOwnClearsAndClaimsHideNoRow) {
   transaction_.reset();
   EXPECT_EQ(read(transaction_, 1, true), "e");
   EXPECT_EQ(read(transaction_), "a");
-  EXPECT_EQ(read(transaction_, 3), "ab");
+  EXPECT_EQ(read(transaction_, 3), "abc");
   EXPECT_EQ(read(transaction_, 0), "abcde");
 }
 
@@ -325,6 +333,22 @@ TEST_F(Claims, PausedConsumersDelayAnItemByOneTimeoutInAll) {
   push_items("a");
   world_.run_for(kClaimTimeout + 200ms);
   EXPECT_EQ(counts_.items, std::vector<Bytes>{"a"});
+}
+
+// Each of the other reads holds the row until its claim lapses.
+TEST_F(Claims, RepeatedLapsesDoNotExtendTheWait) {
+  push_items("a");
+  std::deque<Transaction> transactions;
+  std::vector<Future<Result<Bytes>>> reads;
+  while (reads.size() < 12) {
+    transactions.emplace_back(database_).set_claim_wait(1s);
+    reads.push_back(start_task(read_items(transactions.back())));
+  }
+  world_.run_for(1s + kMaxContendedClaimWait + 200ms);
+  for (const Future<Result<Bytes>>& items : reads) {
+    EXPECT_TRUE(items.is_ready() && *items.get_value() == "a");
+  }
+  world_.run_for(30s);
 }
 
 TEST_F(Claims, AWaitOutlastsTheReadWindowAndEndsWithAPush) {

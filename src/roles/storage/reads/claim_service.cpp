@@ -10,8 +10,6 @@ namespace {
 // A request without a wait of its own that found all rows claimed stays until the range has been
 // empty for this long. Consumers that sleep on a watch would otherwise all wake for each item.
 constexpr Duration kLingerDuration = 100ms;
-// Bounds the wait beyond the requested one.
-constexpr Duration kMaxContendedWait = 5s;
 // A waiting request fails once the node's versions trail its clock by this much more than earlier,
 // or once the node has lagged behind the logs for as long, so that the client asks a replica that
 // receives the pushes.
@@ -240,12 +238,13 @@ Task<Result<ClaimResult>> ClaimService::acquire_rows(Claim& claim, Writer& write
 
 Instant ClaimService::find_wait_end(const Claim& claim, const ClaimResult& result,
                                     const QueueEntry* entry, Instant deadline) {
-  if (result.has_skipped_rows) return deadline + kMaxContendedWait;
+  if (result.has_skipped_rows) return deadline + kMaxContendedClaimWait;
   if (entry == nullptr || claim.request.wait_milliseconds != 0U ||
       !claim.range.contains(entry->get_queue().last_row_key)) {
     return deadline;
   }
-  return std::min(entry->get_queue().last_row_time + kLingerDuration, deadline + kMaxContendedWait);
+  return std::min(entry->get_queue().last_row_time + kLingerDuration,
+                  deadline + kMaxContendedClaimWait);
 }
 
 bool ClaimService::admit_rescan(const Claim& claim) {
