@@ -112,6 +112,13 @@ def test_unknown_feed_and_trimmed_position_fail(shared_cluster, tenant_name, ten
     assert copy.rows == {b"config/a": b"1"}
 
 
+@pytest.mark.parametrize("end_suffix", [b"\xff", b"\xff\x00", b"\xff\xff"])
+def test_range_above_all_positions_is_empty(tenant, start_version, end_suffix):
+    tenant[b"config/a"] = b"1"
+    transaction = tenant.create_transaction()
+    assert list(transaction.get_range(CHANGES + b"\xff", CHANGES + end_suffix)) == []
+
+
 def test_feed_keys_cannot_be_written(tenant, start_version):
     for key in (HEAD, make_begin_key(start_version)):
         transaction = tenant.create_transaction()

@@ -165,6 +165,8 @@ Task<Result<ChangePage>> read_changes(Attempt& attempt, std::string feed, KeyRan
   for (Bytes* bound : {&positions.begin, &positions.end}) {
     bound->resize(std::min(bound->size(), kPositionBytes + 1));
   }
+  // No history has a position from kPositionEnd on, so such a part of the range is empty.
+  if (positions.end > kPositionEnd) positions.end = kPositionEnd;
   Result<FeedRows> rows = co_await read_feed(attempt, feed, positions, options);
   CIRRUS_CO_RETURN_IF_ERROR(rows);
   if (!positions.begin.empty()) {
