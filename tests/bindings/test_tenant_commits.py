@@ -88,6 +88,18 @@ def test_size_limit_applies_to_a_tenant_change(database):
     assert database[TENANT_MAP_PREFIX + name] is None
 
 
+@pytest.mark.parametrize("change", ["create_tenant", "delete_tenant"])
+def test_approximate_size_includes_a_tenant_change(database, change):
+    name = b"n" * 200
+    tr = database.create_transaction()
+    tr.options.set_special_key_space_enable_writes()
+    if change == "create_tenant":
+        tr[TENANT_MAP_PREFIX + name] = b""
+    else:
+        del tr[TENANT_MAP_PREFIX + name]
+    assert len(name) <= tr.get_approximate_size().wait() < 3 * len(name)
+
+
 def test_tenant_map_is_read_at_the_read_version(database, tenant_name):
     tr = database.create_transaction()
     tr.get_read_version().wait()

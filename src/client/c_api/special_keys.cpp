@@ -144,6 +144,16 @@ Status SpecialKeys::add_mutation(const MutationView& mutation) {
   return {};
 }
 
+size_t SpecialKeys::compute_write_byte_size() const {
+  size_t byte_count = 0;
+  for (const Bytes& name : created_names_) byte_count += kTenantMapPrefix.size() + name.size();
+  const KeyRangeList cleared_ranges = cleared_names_.to_list();
+  for (const KeyRangeView& range : cleared_ranges) {
+    byte_count += 2 * kTenantMapPrefix.size() + range.begin.size() + range.end.size();
+  }
+  return byte_count;
+}
+
 bool SpecialKeys::is_deleted(BytesView name) const {
   return cleared_names_.contains(name) && !created_names_.contains(name) &&
          (name != kDefaultTenantName || is_default_deleted_);

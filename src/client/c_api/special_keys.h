@@ -35,6 +35,8 @@ class SpecialKeys {
  public:
   void enable_writes() { are_writes_enabled_ = true; }
   bool has_writes() const { return !created_names_.empty() || !cleared_names_.is_empty(); }
+  // Returns the size of the special keys and range bounds that the attempt writes.
+  size_t compute_write_byte_size() const;
 
   Task<Result<std::optional<Bytes>>> get(DatabaseHandle& database, Transaction& transaction,
                                          BytesView key, Isolation isolation);

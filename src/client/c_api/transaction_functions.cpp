@@ -62,10 +62,6 @@ Result<RangeOptions> make_range_limits(int row_limit, int byte_limit, FDBStreami
   return options;
 }
 
-Task<Result<uint64_t>> get_approximate_size(Transaction& transaction) {
-  co_return transaction.get_approximate_size();
-}
-
 // A negative `max_interior_count` is no limit. The range's own bounds are always included.
 Task<Result<std::vector<Bytes>>> get_split_points(Transaction& transaction, KeyRange range,
                                                   uint64_t chunk_bytes, int max_interior_count) {
@@ -295,7 +291,7 @@ FDBFuture* fdb_transaction_watch(FDBTransaction* transaction, const uint8_t* key
 
 FDBFuture* fdb_transaction_get_approximate_size(FDBTransaction* transaction) {
   return transaction->start_operation(
-      [=](BytesView, BytesView) { return get_approximate_size(transaction->get_transaction()); });
+      [=](BytesView, BytesView) { return transaction->get_approximate_size(); });
 }
 
 FDBFuture* fdb_transaction_commit(FDBTransaction* transaction) {

@@ -179,6 +179,10 @@ Watch FDB_transaction::watch(BytesView key) {
   return transaction_->watch(Bytes(key));
 }
 
+Task<Result<uint64_t>> FDB_transaction::get_approximate_size() {
+  co_return transaction_->get_approximate_size() + attempt_.special_keys.compute_write_byte_size();
+}
+
 Task<Status> FDB_transaction::commit() {
   TenantCommit tenant_commit;
   if (attempt_.special_keys.has_writes()) {

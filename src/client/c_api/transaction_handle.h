@@ -48,6 +48,7 @@ struct FDB_transaction final : cirrus::c_api::Handle {  // NOLINT(readability-id
   cirrus::Task<cirrus::Result<cirrus::MappedRangeResult>> get_mapped_range(
       cirrus::c_api::SelectedRange range, cirrus::Bytes mapper);
   cirrus::Watch watch(cirrus::BytesView key);
+  cirrus::Task<cirrus::Result<uint64_t>> get_approximate_size();
   cirrus::Task<cirrus::Status> commit();
   cirrus::Task<cirrus::Status> on_error(cirrus::ErrorCode code);
 
