@@ -62,6 +62,7 @@ def test_tenant_credential_cannot_administer(secure_cluster):
         ["tenant", "delete", "shop"],
         ["configure", "--resolvers", 2],
         ["create"],
+        ["verify", "--timeout", 86_400],
         ["credential", "revoke", secure_cluster.directory / "administrator.pem"],
         ["force-coordinators", f"127.0.0.1:{secure_cluster.base_port}", "--accept-data-loss"],
     ):

@@ -69,7 +69,8 @@ class ReplicaVerifier {
     for (Bytes position; position < kAbsoluteKeyEnd;) {
       Result<std::vector<ShardReplicas>> shards = co_await list_shards(position);
       if (!shards.is_ok()) {
-        if (transport_.get_runtime().get_time() >= deadline) co_return shards.get_error();
+        const bool is_late = transport_.get_runtime().get_time() >= deadline;
+        if (is_late || shards.has_error(ErrorCode::permission_denied)) co_return shards.get_error();
         co_await sleep_for(kRetryDelay);
         continue;
       }
