@@ -190,6 +190,28 @@ with open(os.environ["FDB_CLUSTER_FILE"]) as original, tempfile.NamedTemporaryFi
 os._exit(0)
 """
 
+# A thread-local value survives only if the thread keeps its Python thread state. The creation of
+# one takes a lock that the child of a concurrent os.fork() may wait for forever.
+THREAD_STATES = """
+local = threading.local()
+counts = queue.Queue()
+def count_callback(_):
+    local.count = getattr(local, "count", 0) + 1
+    counts.put(local.count)
+def run_callbacks():
+    for _ in range(4):
+        _, changed = database.get_and_watch(b"counted")
+        changed.on_ready(count_callback)
+        database[b"counted"] = os.urandom(8)
+        seen_counts.append(counts.get(timeout=50))
+for _ in range(3):
+    seen_counts = []
+    thread = threading.Thread(target=run_callbacks)
+    thread.start()
+    thread.join()
+    assert seen_counts[-1] >= 4, seen_counts
+"""
+
 DESTROY_DATABASE = """
 del database
 gc.collect()
@@ -222,6 +244,13 @@ def test_pending_and_later_futures_complete(client_environment, program, thread_
 )
 def test_application_is_unharmed(client_environment, program):
     command = [sys.executable, "-c", program]
+    result = subprocess.run(command, env=client_environment, capture_output=True, timeout=60)
+    assert result.returncode == 0, result.stderr.decode()
+
+
+def test_additional_network_threads_keep_their_thread_states(client_environment):
+    client_environment["FDB_NETWORK_OPTION_CLIENT_THREADS_PER_VERSION"] = "3"
+    command = [sys.executable, "-c", PROLOGUE + THREAD_STATES]
     result = subprocess.run(command, env=client_environment, capture_output=True, timeout=60)
     assert result.returncode == 0, result.stderr.decode()
 

@@ -13,9 +13,16 @@ Return call_python_function(const char* name, Arguments... arguments) {
 }  // namespace
 
 void PythonHost::detect_interpreter(void (*on_finalized)()) {
-  if (call_python_function<void*>("PyGILState_GetThisThreadState") == nullptr) return;
+  void* thread_state = call_python_function<void*>("PyGILState_GetThisThreadState");
+  if (thread_state == nullptr) return;
+  interpreter_ = call_python_function<void*>("PyThreadState_GetInterpreter", thread_state);
   has_interpreter_ = true;
   call_python_function<int>("Py_AtExit", on_finalized);
+}
+
+void PythonHost::attach_thread() const {
+  if (interpreter_ == nullptr || call_python_function<int>("Py_IsInitialized") == 0) return;
+  call_python_function<void*>("PyThreadState_New", interpreter_.load());
 }
 
 bool PythonHost::is_callback_finalized(FDBCallback callback) const {

@@ -17,6 +17,11 @@ class PythonHost {
   // Requires: the calling thread is in fdb_run_network(). If it is a thread of an interpreter, that
   // will call `on_finalized`, which must call record_finalization().
   void detect_interpreter(void (*on_finalized)());
+  // Gives the calling thread a Python thread state, which the interpreter frees when it finalizes.
+  // ctypes would otherwise create one in each callback. That takes a lock without the GIL, which
+  // the child of a concurrent os.fork() may then wait for forever.
+  // Requires: fdb_run_network() has not returned, and no fork() can run during the call.
+  void attach_thread() const;
   void record_finalization() { is_finalized_ = true; }
 
   // How long futures stay pending after the stop. CPython aborts if a daemon thread is printing the
@@ -28,6 +33,7 @@ class PythonHost {
 
  private:
   std::atomic<bool> has_interpreter_ = false;
+  std::atomic<void*> interpreter_ = nullptr;  // Null before Python 3.9.
   // Stays true if the application initializes another interpreter.
   std::atomic<bool> is_finalized_ = false;
 };

@@ -67,11 +67,18 @@ void run_network_thread(size_t index) {
   for (const auto& [hook, parameter] : hooks) hook(parameter);
 }
 
+void run_additional_network_thread(size_t index) {
+  std::unique_lock lock(get_library().mutex);
+  get_library().python_host.attach_thread();
+  lock.unlock();
+  run_network_thread(index);
+}
+
 Status run_network_threads() {
   std::vector<std::jthread> other_threads;
   Status status;
   for (size_t index = 1; index < get_network_threads().size(); ++index) {
-    Result<std::jthread> thread = start_thread(run_network_thread, index);
+    Result<std::jthread> thread = start_thread(run_additional_network_thread, index);
     if (thread.is_ok()) {
       other_threads.push_back(*std::move(thread));
       continue;
