@@ -5,5 +5,4 @@
   without a commit sends an empty one. A resolver's lock still delays by up to 250 ms.
 - **Tests.** `UnusedReservation.*`.
 
-**Open:** `conflict_reply_exceeds_limit` follows from this fix. The library resends the first attempt after 3 s, and its conflict arises only when the holder commits, at 4.3 s.
-Ending the wait at 3 s would fail a transaction that overlaps no writer again, so the limit of 3 s and this fix exclude each other while a reservation can last longer. Nothing was changed.
+The [limit of 3 s](bug-conflict-reply-exceeds-limit.md) on a conflict's reply ends the wait for a longer reservation.

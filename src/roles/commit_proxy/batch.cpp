@@ -66,8 +66,11 @@ BatchDecision Batch::apply_grant(const BatchGrant& event, Admission admission,
       CIRRUS_PROBE("a submitted commit is refused at its version");
       decision.answers.push_back({id, status.get_error()});
     } else if (verdicts[index] == Verdict::conflict) {
-      decision.conflicts.push_back({id, index, request.accepts_early_conflict,
-                                    request.read_ranges.empty() || summary.has_only_added_reads});
+      const bool is_blind = request.read_ranges.empty() || summary.has_only_added_reads;
+      decision.conflicts.push_back({id, index, request.accepts_early_conflict, is_blind,
+                                    !is_blind && request.resend_count > 0
+                                        ? std::optional(request.read_version)
+                                        : std::nullopt});
     } else if (verdicts[index] == Verdict::too_old && summary.has_only_added_reads) {
       decision.answers.push_back(
           {id, make_resend_error("the measurement of its growth is too old")});

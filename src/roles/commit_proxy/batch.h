@@ -28,6 +28,8 @@ struct Conflict {
   bool accepts_early_reply = false;
   // Whether none of the application's reads is known to be outdated, so the client may resend it.
   bool can_resend = false;
+  // Set if the commit has reads and an earlier transmission of it has been held already.
+  std::optional<Version> resent_read_version;
 };
 
 struct BatchDecision {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "roles/commit_proxy/batch.h"
 
@@ -13,6 +14,7 @@ namespace cirrus::commit_proxy {
 // meanwhile, and waits for the commit with an AwaitCommitRequest.
 //
 // A blind write of reserved keys is held too. It then gets an error on which the client resends it.
+// So does a first attempt whose reads are still current, until its read version is 3 s old.
 class HeldConflicts {
  public:
   // Each reply is appended to `answers` when it is due.
@@ -32,12 +34,16 @@ class HeldConflicts {
   }
 
  private:
+  using Position = std::pair<Version, uint32_t>;  // The version and the batch index.
+
+  std::optional<Conflict> take_unreleased(Position position);
   void answer_conflict(const Conflict& conflict);
 
   size_t max_held_count_;
   std::vector<Answer>& answers_;
-  std::map<std::pair<Version, uint32_t>, Conflict> unreleased_;  // By version and batch index.
-  std::multimap<Version, Conflict> released_;  // By the version that must commit first.
+  std::map<Position, Conflict> unreleased_;
+  std::set<std::pair<Version, Position>> deadlines_;  // Of the resent commits in unreleased_.
+  std::multimap<Version, Conflict> released_;         // By the version that must commit first.
   // Both decay with each batch.
   double accepted_count_ = 0;
   double conflict_count_ = 0;

@@ -8,12 +8,12 @@ namespace {
 class UnusedReservation : public TransactionFixture {
  protected:
   // Leaves `transaction_` in an attempt that has read "key".
-  void cause_conflicts(int conflict_count) {
+  void cause_conflicts(int conflict_count, Duration attempt_duration = 600ms) {
     transaction_.reset();
     for (int index = 0; index < conflict_count; ++index) {
       ASSERT_EQ(run_to_outcome(transaction_.get("key")), "ok");
       ASSERT_TRUE(cluster_.set_value("key", "concurrent").is_ok());
-      world_.run_for(600ms);
+      world_.run_for(attempt_duration);
       transaction_.set("key", "first");
       ASSERT_EQ(run_to_outcome(transaction_.commit()), "not_committed");
       ASSERT_EQ(run_to_outcome(transaction_.on_error({ErrorCode::not_committed, {}})), "ok");
@@ -54,6 +54,15 @@ TEST_F(UnusedReservation, OfASilentHolderOnlyDelaysAWriter) {
   const Future<Status> commit = start_second_commit();
   EXPECT_EQ(wait_for_outcome(commit, kMaxDelay), "pending");
   EXPECT_EQ(wait_for_outcome(commit), "ok");
+}
+
+TEST_F(UnusedReservation, AWriterWaitsThreeSecondsInAllItsTransmissions) {
+  ASSERT_NO_FATAL_FAILURE(cause_conflicts(5, 2300ms));
+  const Future<Status> commit = start_second_commit();
+  EXPECT_EQ(wait_for_outcome(commit, 2900ms), "pending");
+  EXPECT_EQ(wait_for_outcome(commit, 200ms), "not_committed");
+  transaction_.set("key", "first");
+  EXPECT_EQ(run_to_outcome(transaction_.commit()), "ok");
 }
 
 TEST_F(UnusedReservation, DelayedWriterConflictsIfTheHolderCommits) {
