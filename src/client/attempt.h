@@ -169,6 +169,11 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   bool has_requested_read_version() const {
     return requested_version_.has_value() || is_version_set_;
   }
+  // The time since the request of the read version, or 0 without one.
+  Duration get_read_version_age() const {
+    return requested_version_.has_value() ? context_.runtime.get_time() - version_request_time_
+                                          : Duration();
+  }
   const std::optional<Version>& get_read_version() const { return read_version_; }
   const boost::local_shared_ptr<TenantShards>& get_tenant() const { return tenant_; }
 

@@ -63,11 +63,6 @@ auto cancel_on_destruction(Attempt& attempt) {
   return absl::Cleanup([&attempt] { attempt.interrupt({ErrorCode::transaction_cancelled, {}}); });
 }
 
-uint64_t compute_read_hash(BytesView tenant_name, const CommitRequest& request) {
-  if (request.read_ranges.empty()) return 0;
-  return compute_checksum(request.read_ranges.begin()->begin, compute_checksum(tenant_name));
-}
-
 }  // namespace
 
 Transaction::Transaction(Database& database)
@@ -78,17 +73,39 @@ Transaction::Transaction(Database& database, Tenant tenant)
       context_(*database.context_),
       tenant_(std::move(tenant)),
       options_(context_.options.transaction),
-      start_time_(context_.runtime.get_current_time()),
-      identity_(context_.retry_identities.take_identity()),
-      attempt_(make_attempt()) {}
+      start_time_(context_.runtime.get_current_time()) {
+  start_first_attempt();
+}
 
 Transaction::~Transaction() { discard_attempt(); }
 
 boost::intrusive_ptr<Attempt> Transaction::make_attempt() const {
-  return new Attempt(context_, tenant_.entry_, identity_.conflict_count > 0);
+  const bool follows_conflict =
+      identity_.conflict_count > 0 ||
+      (successor_handle_ != nullptr &&
+       context_.retry_identities.has_discarded_predecessor(identity_.transaction_id));
+  return new Attempt(context_, tenant_.entry_, follows_conflict);
+}
+
+void Transaction::start_first_attempt() {
+  client::RetryIdentities& identities = context_.retry_identities;
+  identity_ = identities.create_identity();
+  if (identities.is_successor_awaited()) {
+    successor_handle_ =
+        identities.add_successor(identity_.transaction_id, compute_checksum(tenant_.get_name()),
+                                 [this] { return compute_hashes().read_hash; });
+  }
+  attempt_ = make_attempt();
+}
+
+client::AttemptHashes Transaction::compute_hashes() const {
+  const uint64_t tenant_hash = compute_checksum(tenant_.get_name());
+  const KeyRangeList& reads = attempt_->get_writes().get_request().read_ranges;
+  return {tenant_hash, reads.empty() ? 0 : compute_checksum(reads.begin()->begin, tenant_hash)};
 }
 
 void Transaction::discard_attempt() {
+  successor_handle_.reset();
   if (attempt_->has_conflicted()) context_.retry_identities.record_discarded_conflict(identity_);
   cancel();
 }
@@ -438,6 +455,7 @@ std::optional<Instant> Transaction::find_local_commit_deadline() const {
 
 bool Transaction::try_commit_locally() {
   if (!attempt_->is_commit_local() || get_remaining_time() <= Duration::zero()) return false;
+  successor_handle_.reset();
   release_reservation();
   attempt_->finish_commit({});
   return true;
@@ -451,21 +469,35 @@ Task<Status> Transaction::commit(TenantCommit tenant_commit) {
   auto cancellation = cancel_on_destruction(*attempt);
   CommitRequest& request = attempt->get_writes().get_request();
   client::DatabaseContext& context = context_;  // This Transaction may be destroyed meanwhile.
-  const uint64_t read_hash = compute_read_hash(tenant_.get_name(), request);
-  if (retry_count_ == 0 && identity_.conflict_count == 0 && !request.read_ranges.empty()) {
-    identity_ = context.retry_identities.take_conflict(read_hash, start_time_).value_or(identity_);
+  const client::AttemptHashes hashes = compute_hashes();
+  const bool is_first_attempt = retry_count_ == 0;
+  if (is_first_attempt && (tenant_commit || !attempt->get_writes().is_read_only())) {
+    identity_ =
+        context.retry_identities.take_conflict(identity_.transaction_id, hashes, start_time_)
+            .value_or(identity_);
   }
-  const client::RetryIdentity identity = identity_;
+  successor_handle_.reset();
+  const Duration duration = attempt->get_read_version_age();
+  const bool has_awaited_write =
+      is_first_attempt && identity_.is_prolonged_by_reservation(duration);
+  identity_.last_duration = duration;
+  client::RetryIdentity identity = identity_;
   request.transaction_id = identity.transaction_id;
   request.conflict_count = identity.conflict_count;
   request.is_first_in_batch = options_.is_first_in_batch;
   const Status status = co_await attempt->run_interruptibly(
-      attempt->commit(options_.size_limit_bytes, draw_conflict_delay(), std::move(tenant_commit)),
+      attempt->commit(options_.size_limit_bytes, draw_conflict_delay() - duration,
+                      std::move(tenant_commit)),
       get_remaining_time());
   std::move(cancellation).Cancel();
   if (status.has_error(ErrorCode::not_committed)) {
-    context.retry_identities.record_conflict(identity, read_hash,
-                                             context.runtime.get_current_time());
+    if (!has_awaited_write) {
+      context.retry_identities.record_conflict(identity, hashes,
+                                               context.runtime.get_current_time());
+    } else if (attempt->get_tenant() != nullptr) {
+      ++identity.conflict_count;
+      context.committer.release_reservation(attempt->get_tenant()->id, identity);
+    }
   }
   co_return attempt->is_committed() ? Status() : status;
 }
@@ -525,7 +557,8 @@ Task<Status> Transaction::on_error(Error error) {
 // The commit proxy holds a conflict's reply until a retry is likely to succeed, unless it holds too
 // many. This backoff then paces the client. It is short, because the transaction's reservation may
 // block others meanwhile. It is part of commit(), because an application may retry without
-// on_error().
+// on_error(). The attempt's own duration counts towards it, so that a slow one has all of its
+// reservation.
 Duration Transaction::draw_conflict_delay() {
   constexpr uint32_t kImmediateRetryCount = 8;
   if (identity_.conflict_count < kImmediateRetryCount) return Duration::zero();
@@ -558,9 +591,8 @@ void Transaction::reset() {
   discard_attempt();
   options_ = context_.options.transaction;
   start_time_ = context_.runtime.get_current_time();
-  identity_ = context_.retry_identities.take_identity();
   retry_count_ = 0;
-  attempt_ = make_attempt();
+  start_first_attempt();
 }
 
 }  // namespace cirrus

@@ -208,7 +208,9 @@ class Transaction {
   Status check_committable();
   void add_mutation(const MutationView& mutation);
   boost::intrusive_ptr<client::Attempt> make_attempt() const;
+  void start_first_attempt();
   void discard_attempt();
+  client::AttemptHashes compute_hashes() const;
   // Call it when the attempt ends. Has no effect if the attempt has begun its commit.
   void release_reservation();
   Duration get_remaining_time() const;
@@ -232,6 +234,7 @@ class Transaction {
   TransactionOptions options_;
   Instant start_time_;
   client::RetryIdentity identity_;
+  client::RetryIdentities::SuccessorHandle successor_handle_;
   uint32_t retry_count_ = 0;
   boost::intrusive_ptr<client::Attempt> attempt_;
 };

@@ -51,12 +51,15 @@ class Starvation : public TransactionFixture {
   }
 
   // Destroys each failed transaction after creating its retry, as a loop in Python does.
-  Task<Status> commit_with_replaced_transactions(AttemptPlan plan) {
+  Task<Status> commit_with_replaced_transactions(std::function<AttemptPlan()> make_plan,
+                                                 Duration retry_delay = {}) {
     std::unique_ptr<Transaction> transaction;
     while (true) {
       transaction = std::make_unique<Transaction>(database_);
+      const AttemptPlan plan = make_plan();
       const Status status = co_await run_attempt(*transaction, plan);
       if (!status.has_error(ErrorCode::not_committed)) co_return status;
+      if (retry_delay > 0s) co_await sleep_for(retry_delay);
     }
   }
 
@@ -128,6 +131,22 @@ TEST_F(Starvation, AttemptThatAwaitsAWriteOfItsReservedKeyDoesNotExpire) {
   EXPECT_EQ(wait_for_outcome(start_task(conflict_with_awaited_writes(40)), 200s), "ok");
 }
 
+TEST_F(Starvation, NewTransactionsThatAwaitAWriteOfTheirReadAreNotDelayedForLong) {
+  EXPECT_EQ(wait_for_outcome(start_task(conflict_with_awaited_writes(100)), 5s), "ok");
+}
+
+// After 16 conflicts, the client's backoff is at least 100 ms.
+TEST_F(Starvation, AttemptOfAlmostTheReadWindowCommitsAfterManyConflicts) {
+  start_load(4, {{"hot"}, 5ms, {"hot"}});
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_EQ(run_to_outcome(transaction_.on_error({ErrorCode::not_committed, {}})), "ok");
+  }
+  const AttemptPlan plan{{"hot"}, 4950ms, {"copy"}};
+  ASSERT_EQ(run_to_outcome(run_attempt(transaction_, plan)), "not_committed");
+  ASSERT_EQ(run_to_outcome(transaction_.on_error({ErrorCode::not_committed, {}})), "ok");
+  EXPECT_EQ(run_to_outcome(run_attempt(transaction_, plan)), "ok");
+}
+
 TEST_F(Starvation, ReaderCommitsBesideBlindWritesThatNeverFail) {
   start_load(4, {{}, 1ms, {"hot"}});
   EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error({{"hot"}, 20ms, {"copy"}})), 1s),
@@ -176,14 +195,50 @@ TEST_F(Starvation, OverloadedKeyKeepsItsCommitRate) {
   EXPECT_GT(load_commit_count_, 10s / 20ms / 3);
 }
 
-// The retry loop does not call on_error(), so another transaction of its Database takes its count.
-class StarvationKnownIssue : public Starvation {};
+// The retry loop does not call on_error(), and shares its Database with all other transactions.
+class SharedDatabaseStarvation : public Starvation {
+ protected:
+  std::string run_retry_loop(Duration retry_delay) {
+    const auto make_plan = [] { return AttemptPlan{{"hot"}, 100ms, {"copy"}}; };
+    return wait_for_outcome(start_task(commit_with_replaced_transactions(make_plan, retry_delay)),
+                            3s);
+  }
+};
 
-TEST_F(StarvationKnownIssue, RetryWithoutOnErrorStarvesBesideOtherTransactions) {
+TEST_F(SharedDatabaseStarvation, RetryCommitsBesideReaders) {
+  start_load(1, {{}, 5ms, {"hot"}});
+  start_load(1, {{"hot"}, 10ms, {}});
+  EXPECT_EQ(run_retry_loop(0ms), "ok");
+  EXPECT_EQ(run_retry_loop(50ms), "ok");
+}
+
+TEST_F(SharedDatabaseStarvation, RetryCommitsBesideWritersOfOtherKeys) {
+  start_load(1, {{}, 5ms, {"hot"}});
+  start_load(1, {{"cold"}, 10ms, {"cold"}});
+  EXPECT_EQ(run_retry_loop(0ms), "ok");
+  EXPECT_EQ(run_retry_loop(50ms), "ok");
+}
+
+TEST_F(SharedDatabaseStarvation, ImmediateRetryCommitsBesideWritersWithTheSameFirstRead) {
+  start_load(1, {{"hot"}, 5ms, {"hot"}});
+  EXPECT_EQ(run_retry_loop(0ms), "ok");
+}
+
+TEST_F(SharedDatabaseStarvation, RetryWithAChangingFirstReadCommitsBesideReaders) {
   start_load(1, {{}, 5ms, {"hot"}});
   start_load(1, {{"cold"}, 10ms, {}});
-  const AttemptPlan plan{{"hot"}, 100ms, {"copy"}};
-  EXPECT_EQ(wait_for_outcome(start_task(commit_with_replaced_transactions(plan)), 10s), "pending");
+  const auto make_plan = [index = 0]() mutable {
+    return AttemptPlan{{fmt::format("cold{}", ++index), "hot"}, 100ms, {"copy"}};
+  };
+  EXPECT_EQ(wait_for_outcome(start_task(commit_with_replaced_transactions(make_plan)), 3s), "ok");
+}
+
+class StarvationKnownIssue : public SharedDatabaseStarvation {};
+
+// The faster transaction begins first, so the client takes it for the retry.
+TEST_F(StarvationKnownIssue, DelayedRetryStarvesBesideWritersWithTheSameFirstRead) {
+  start_load(1, {{"hot"}, 5ms, {"hot"}});
+  EXPECT_EQ(run_retry_loop(50ms), "pending");
 }
 
 // Each consumer clears the first or the last row of a range.
