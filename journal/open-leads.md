@@ -11,15 +11,11 @@ otherwise. Paths are below `src/`.
 | On the fleet, the loss of an availability zone saturated 13 storage machines with abandoned TLS handshakes. Two recoveries there were for links that worked again within 0.1 s. | Both were [seen](where-the-time-goes.md#third-run-commit-448877ee), and have no reproducer yet. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | [Fixed](bugs/bug-replaced-file-is-zeroed-on-ext4-writeback.md), unless the process is also killed between the rename and the directory sync. |
-| An attempt of over about 4.8 s can starve on a hot key (seen with 4.9 s). | The client's backoff counts against the 5 s of its reservation. |
 | At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
 
 ## Leads of the testers of 0.5.0
 
-- A directory that is created between `skip_claimed` and the read of the queue makes the allocator's counters the claimed range.
-- Repeated claims after lapses may stretch the 5 s beyond `claim_wait_ms` to about 14 s. Java's `asList` may ignore `more` if a claiming read's limit exceeds 1,000.
-- An empty feed range at the position `\xff` fails with 10502 (seen).
 - If the only commit proxy's machine drops new connections, new clients time out (seen). A controller that cannot connect to a log may never trim it.
 - `make_lease_context` may combine an old read version with a newer view, and expire a restore's lease early.
 - A writer that is killed leaves a `.tmp` file in a backup directory for good (seen).
@@ -120,10 +116,9 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | Beside 64 throttled scans, a point read of the same tenant waited over 26 s, as in 0.2.0 (seen). On loaded cores, a clear took up to 19 s to count. |
 | Clients | `verify` applies `--timeout` to each phase and each group of shards, so it can take several times as long. |
 | | Attempts that set a read version or begin with a watch bypass the admission of reads. A queue benchmark with 16,000 clients timed out, also before the read reservations. |
-| | `get_approximate_size` omits changes of tenants (seen). |
 | | Discarded conflict counts have no age limit, so a job with one attempt every 4.5 s gains a reservation, and blind writes of its key waited up to 4 s (seen once). |
 | | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
-| | `verify` takes 30 s to refuse a tenant's credential (seen). A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
+| | A full stderr pipe could block the network thread. One of 32 concurrent `tenant quota` commands took 32 s on saturated cores (seen). |
 | | 10 s after the stop, a compiled callback that calls a finalized Python interpreter can still crash the process. Callbacks of a second interpreter, or of another runtime's generated code, are discarded then. |
 | | A `__del__` that waits at exit for the effect of an earlier Python callback hangs. LeakSanitizer reports leaks when opens race the stop (seen). |
 

@@ -5,5 +5,5 @@
 - **Fix:** the time from the attempt's read version to its commit counts towards the backoff, so a slow attempt has none.
 - **Test:** `Starvation.AttemptOfAlmostTheReadWindowCommitsAfterManyConflicts`.
 - **Cost:** none known.
-- **Remaining:** a reservation covers at most 4 s of work before the first read. A longer one would make an attempt that [awaits a write](bug-work-before-first-read-starves.md#a-regression-of-the-fix)
+- **Remaining:** a reservation covers at most 4 s of work before the first read (`StarvationKnownIssue.LongWorkBeforeTheFirstReadStarves`). A longer one would make an attempt that [awaits a write](bug-work-before-first-read-starves.md#a-regression-of-the-fix)
   of its reserved key expire, with clients of 0.4.0 and with `on_error`.

@@ -241,6 +241,15 @@ TEST_F(StarvationKnownIssue, DelayedRetryStarvesBesideWritersWithTheSameFirstRea
   EXPECT_EQ(run_retry_loop(50ms), "pending");
 }
 
+TEST_F(StarvationKnownIssue, LongWorkBeforeTheFirstReadStarves) {
+  start_load(1, {{}, 20ms, {"hot"}});
+  const AttemptPlan plan{.read_keys = {"hot"},
+                         .duration = 100ms,
+                         .written_keys = {"copy"},
+                         .delay_before_reads = 4500ms};
+  EXPECT_EQ(wait_for_outcome(start_task(commit_with_on_error(plan)), 120s), "pending");
+}
+
 // Each consumer clears the first or the last row of a range.
 class QueueStarvation : public Starvation {
  protected:
