@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <set>
+
 #include "roles/storage/conversion/engine_conversion.h"
 #include "roles/storage/engine_selection.h"
 #include "roles/storage/native/files/posix_environment.h"
@@ -81,6 +83,64 @@ TEST_F(EngineSpace, ConversionCompressesFromItsFirstStep) {
   }
   EXPECT_LT(engine->count_file_bytes(), kRowCount * kValueBytes / 4);
   EXPECT_TRUE(*read_all_rows(*engine) == rows);
+}
+
+// RocksDB has compressed most rows to a quarter, and its tables are just above 40 batches.
+class CompressedRocksDbCopy : public EngineSpace {
+ protected:
+  static constexpr uint64_t kKeyCount = 20'000;
+
+  void SetUp() override {
+    open_engine(EngineFormat::rocksdb);
+    for (uint64_t first = 0; first < kKeyCount; first += 100) write_rows(first, 100);
+    open_engine(EngineFormat::native);
+    write_rows(0, 1);
+  }
+
+  void open_engine(EngineFormat format) {
+    engine_.reset();
+    engine_ = *make_simulated_converting_opener(format, 1)(file_system_, make_options("engine"));
+  }
+
+  // The keys of a batch are spread over the key space.
+  void write_rows(uint64_t first, uint64_t count) {
+    std::set<Bytes> keys;
+    for (uint64_t number = first; number < first + count; ++number)
+      keys.insert(make_key(number * 7919 % kKeyCount));
+    MutationList batch;
+    for (const Bytes& key : keys) {
+      rows_[key] = random_.draw_bytes(kValueBytes / 4) + Bytes(kValueBytes * 3 / 4, 'v');
+      batch.push_back({MutationType::set, key, rows_[key]});
+    }
+    ASSERT_TRUE(write_list(*engine_, batch).is_ok());
+  }
+
+  uint64_t count_rocksdb_bytes() {
+    uint64_t byte_count = 0;
+    for (const std::string& path : device_.image.list_files()) {
+      if (path.ends_with(".sst"))
+        byte_count += *(*file_system_.open_file(path, OpenMode::existing))->get_size();
+    }
+    return byte_count;
+  }
+
+  Random random_{1};
+  Rows rows_;
+  std::shared_ptr<Engine> engine_;
+};
+
+// The overwrites cause compactions, which must not fill the space that the conversion has freed.
+TEST_F(CompressedRocksDbCopy, DoesNotInflateOnceItsConversionHasShrunkIt) {
+  const uint64_t initial_bytes = count_rocksdb_bytes();
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_TRUE(engine_->get_conversion()->run_conversion_step(kMebibyte).is_ok());
+    write_rows(0, 1);
+  }
+  const uint64_t max_bytes = initial_bytes * 3 / 5;
+  ASSERT_LT(count_rocksdb_bytes(), max_bytes);
+  for (uint64_t first = 0; first < kKeyCount / 2; first += 200) write_rows(first, 200);
+  EXPECT_LT(count_rocksdb_bytes(), max_bytes);
+  EXPECT_TRUE(*read_all_rows(*engine_) == rows_);
 }
 
 class RemovalWithoutSpace final : public native_engine::Environment {

@@ -86,6 +86,26 @@ TEST_F(RocksDbCompaction, LoadedTablesNeedNoCompaction) {
   EXPECT_EQ(read_all_rows(*engine_)->size(), 90'001);
 }
 
+// No step of maintenance runs after the opening, so RocksDB alone starts these compactions.
+TEST_F(RocksDbCompaction, FirstCompactionsAfterAnOpeningKeepTheCompression) {
+  constexpr uint64_t kBatchCount = 80;
+  const auto make_batch = [](uint64_t first) {
+    MutationList batch;
+    for (uint64_t index = 0; index < 250; ++index) {
+      batch.push_back({MutationType::set, make_key(first + index * kBatchCount), Bytes(1000, 'v')});
+    }
+    return batch;
+  };
+  for (uint64_t first = 0; first < kBatchCount; ++first) write_batch(make_batch(first));
+  engine_.reset();
+  engine_ = open_engine();
+  for (uint64_t first = 0; first < kBatchCount; ++first) {
+    ASSERT_TRUE(write_without_maintenance(*engine_, make_batch(first)).is_ok());
+    environment_->run_background_jobs();
+  }
+  EXPECT_LT(engine_->count_file_bytes(), kBatchCount * 250 * 1000 / 2);
+}
+
 TEST_F(RocksDbCompaction, LargeClearFreesItsSpace) {
   load_rows();
   const uint64_t loaded_bytes = device_.image.get_used_bytes();
@@ -355,6 +375,11 @@ TEST(CompactionPolicy, IncompressibleDataIsOnlySampled) {
   EXPECT_TRUE(should_compress({{16'000, 16'000}, {999, 999}}, 100));
   EXPECT_FALSE(should_compress({{16'000, 16'000}, {1100, 1000}}, 100));
   EXPECT_TRUE(should_compress({{16'000, 16'000}, {1200, 1000}}, 100));
+}
+
+TEST(CompactionPolicy, CompressibleDataStaysCompressedAtAnySize) {
+  EXPECT_TRUE(rocksdb_engine::should_compress({{4000, 1000}, {4000, 1000}}, 100));
+  EXPECT_FALSE(rocksdb_engine::should_compress({{1100, 1000}, {1100, 1000}}, 100));
 }
 
 TEST(CompactionPolicy, RateDoublesWithTheBacklog) {

@@ -31,6 +31,10 @@ size_t count_level0_files(rocksdb::DB& database) {
   return std::stoul(count);
 }
 
+std::pair<std::string, std::string> make_compression_option(bool is_compressing) {
+  return {"bottommost_compression", is_compressing ? "kLZ4Compression" : "kNoCompression"};
+}
+
 }  // namespace
 
 TreeShape CompactionControl::read_shape() const {
@@ -55,8 +59,10 @@ uint64_t CompactionControl::read_background_error_count() const {
 
 Status CompactionControl::start() {
   if (is_started_) return {};
-  CIRRUS_RETURN_IF_ERROR(
-      to_status(database_.EnableAutoCompaction({database_.DefaultColumnFamily()})));
+  // The first compaction may precede run_step(), and must not decompress its input.
+  is_compressing_ = should_compress(sum_tables(*tables_.get_current()), batch_bytes_);
+  CIRRUS_RETURN_IF_ERROR(to_status(database_.SetOptions(
+      {{"disable_auto_compactions", "false"}, make_compression_option(is_compressing_)})));
   is_started_ = true;
   return {};
 }
@@ -140,9 +146,9 @@ Status CompactionControl::set_options(int level0_trigger, bool is_compressing) {
   if (level0_trigger == level0_trigger_ && is_compressing == is_compressing_) return {};
   level0_trigger_ = level0_trigger;
   is_compressing_ = is_compressing;
-  return to_status(database_.SetOptions(
-      {{"level0_file_num_compaction_trigger", std::to_string(level0_trigger)},
-       {"bottommost_compression", is_compressing ? "kLZ4Compression" : "kNoCompression"}}));
+  return to_status(
+      database_.SetOptions({{"level0_file_num_compaction_trigger", std::to_string(level0_trigger)},
+                            make_compression_option(is_compressing)}));
 }
 
 // Returns whether the compaction has run.

@@ -61,7 +61,7 @@ class CompactionControl {
   uint64_t observed_error_count_ = 0;
   uint64_t tolerated_error_count_ = 0;
 
-  // Of the thread that calls run_step().
+  // Of the thread that calls run_step(), once start() has succeeded.
   int level0_trigger_ = kMaxLevel0Trigger;
   bool is_compressing_ = false;
   std::map<std::string, uint64_t> cleared_bytes_by_name_;

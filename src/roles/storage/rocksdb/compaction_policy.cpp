@@ -119,9 +119,9 @@ bool should_compress(const TableTotals& totals, uint64_t batch_bytes) {
   constexpr uint64_t kMinBatchCount = 40;
   constexpr uint64_t kSampleDivisor = 16;
   constexpr double kMinCompressionRatio = 1.15;
-  if (totals.data.file_bytes < kMinBatchCount * batch_bytes) return false;
-  return totals.compressed_data.file_bytes < totals.data.file_bytes / kSampleDivisor ||
-         totals.compressed_data.get_compression_ratio() >= kMinCompressionRatio;
+  if (totals.compressed_data.get_compression_ratio() >= kMinCompressionRatio) return true;
+  return totals.data.file_bytes >= kMinBatchCount * batch_bytes &&
+         totals.compressed_data.file_bytes < totals.data.file_bytes / kSampleDivisor;
 }
 
 // The rate doubles for each base level's worth of bytes by which compaction is behind, but only

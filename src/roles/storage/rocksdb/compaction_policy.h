@@ -64,7 +64,9 @@ Compaction select_split(const TreeShape& shape, const std::vector<Bytes>& bounda
 int choose_level0_trigger(const TreeShape& shape, uint64_t batch_bytes, uint64_t read_count);
 
 // Whether new tables of the last level should be compressed. Data that does not shrink is not worth
-// the CPU time, so only a sample of it is compressed, which shows when that changes.
+// the CPU time, so only a sample of it is compressed, which shows when that changes. Data that does
+// shrink stays compressed at any size, because its compactions would otherwise refill the space
+// that a conversion, a move or a clear has freed.
 bool should_compress(const TableTotals& totals, uint64_t batch_bytes);
 
 // Returns the limit on compaction output, in bytes a second. Bursts delay the syncs of a log on the
