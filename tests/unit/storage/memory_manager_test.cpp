@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "runtime/task_group.h"
 
 namespace cirrus::storage {
@@ -67,6 +68,20 @@ TEST_F(PopularRows, MakeTheStreamWaitOnlyNearTheLimitAndUntilTheyAreEvicted) {
   EXPECT_TRUE(memory_.is_eviction_behind());
   run_at_resident_size(kMemoryBytes / 100 * 90, 1);
   EXPECT_FALSE(memory_.is_eviction_behind());
+}
+
+// Reads of large values from the page cache add 2 GB each second, and never pause.
+TEST_F(PopularRows, LoadsDoNotOutrunTheEviction) {
+  const Bytes value(100'000, 'v');
+  Random random(1);
+  size_t peak_bytes = 0;
+  for (int index = 0; index < 10'000; ++index) {
+    rows_.cache_value(random.draw_bytes(8), value, kEngineVersion);
+    memory_.request_eviction();
+    peak_bytes = std::max(peak_bytes, rows_.get_memory_bytes());
+    if (index % 10 == 9) scheduler_.run_turn(now_ += 500us);
+  }
+  EXPECT_LT(peak_bytes, memory_.get_budget().get_max_row_table_bytes());
 }
 
 TEST(MemoryManager, TheValueCacheYieldsToALargeCommitBeforeTheNextSample) {

@@ -9,6 +9,12 @@ namespace {
 // the process at its ceiling for this many adaptations (5 s), those rows are evicted too.
 constexpr size_t kMaxMinimalSampleCount = 250;
 
+// A sweep that leaves the table above its limit is followed by a pause, because the next one would
+// probably free little. Loads can add a third of a small node's memory in that time, so the pause
+// ends once the cached rows have grown by this fraction of the limit.
+constexpr Duration kEvictionPause = 50ms;
+constexpr size_t kResumingGrowthDivisor = 64;
+
 }  // namespace
 
 bool MemoryManager::adapt_to_resident_bytes(size_t resident_bytes) {
@@ -71,7 +77,9 @@ Task<> MemoryManager::evict_rows() {
         was_urgent && is_eviction_urgent() && rows_.get_sweep_count() > last_sweep;
     exhausted_version_ = is_exhausted ? version : kNever;
     notify_memory_freed();
-    if (get_table_bytes() > max_bytes) co_await sleep_for(50ms);
+    if (get_table_bytes() <= max_bytes) continue;
+    resuming_cached_bytes_ = get_cached_bytes() + max_bytes / kResumingGrowthDivisor;
+    co_await cache_grown_.wait(kEvictionPause);
   }
 }
 

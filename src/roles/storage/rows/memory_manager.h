@@ -62,13 +62,19 @@ class MemoryManager {
   Task<> evict_rows();
   void request_eviction() {
     if (get_unpersisted_bytes() > next_cache_adaptation_bytes_) adapt_value_cache();
-    if (needs_eviction()) eviction_needed_.notify_all();
+    if (!needs_eviction()) return;
+    eviction_needed_.notify_all();
+    if (get_cached_bytes() > resuming_cached_bytes_) cache_grown_.notify_all();
   }
 
  private:
   void adapt_value_cache();
   size_t get_table_bytes() const {
     return rows_.get_memory_bytes() + deadlines_.get_memory_bytes();
+  }
+  size_t get_cached_bytes() const {
+    return rows_.get_memory_bytes() -
+           std::min(rows_.get_memory_bytes(), rows_.get_unpersisted_bytes());
   }
   bool needs_eviction() const { return get_table_bytes() > budget_.get_row_table_bytes(); }
   bool has_excess_changes() const {
@@ -101,6 +107,9 @@ class MemoryManager {
   bool should_empty_cache_ = false;
   Condition memory_freed_;
   Condition eviction_needed_;
+  // Ends a pause of the eviction once the cached rows exceed `resuming_cached_bytes_`.
+  Condition cache_grown_;
+  size_t resuming_cached_bytes_ = SIZE_MAX;
 };
 
 }  // namespace cirrus::storage
