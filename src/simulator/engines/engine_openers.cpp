@@ -80,9 +80,14 @@ class SeededEngine final : public ForwardingEngine {
     return status;
   }
 
+  // RocksDB sleeps for a second before it repeats a failed compaction. The caller's pause after the
+  // last deletion stands for that; the deletion of the failed output must not start the next try.
   Result<bool> delete_obsolete_file() override {
-    draw_background_jobs();
-    return ForwardingEngine::delete_obsolete_file();
+    if (!is_deleting_ || environment_ == nullptr || !environment_->has_job_failed())
+      draw_background_jobs();
+    Result<bool> has_deleted = ForwardingEngine::delete_obsolete_file();
+    is_deleting_ = has_deleted.is_ok() && *has_deleted;
+    return has_deleted;
   }
 
   // RocksDB waits for its queued file deletions before it lists the files of a checkpoint.
@@ -112,6 +117,7 @@ class SeededEngine final : public ForwardingEngine {
   Random random_;
   double miss_probability_ = 0;
   double compaction_probability_ = 0;
+  bool is_deleting_ = false;
 };
 
 class SlowlyConvertingEngine final : public ForwardingEngine, private EngineConversion {

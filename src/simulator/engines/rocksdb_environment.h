@@ -21,6 +21,8 @@ class RocksDbEnvironment final : public rocksdb::EnvWrapper {
 
   // Runs the queued jobs, and those that they queue. Requires: RocksDB holds no lock.
   void run_background_jobs();
+  // Whether a job of the last run has failed.
+  bool has_job_failed() const { return has_job_failed_; }
 
   // Until this call, a compaction runs at the rate that the engine requests, and then at its
   // lowest.
