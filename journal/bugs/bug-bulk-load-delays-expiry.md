@@ -44,5 +44,8 @@ Real processes on four cores of a machine with a load average of 50 to 120, with
 
 ## Open
 
-- Keys that are due within about 0.2 s of a backlog's entries still wait for it.
+- Keys that are due within about 0.1 s of a backlog's entries still wait for it. `renewed_entries_delay_simultaneous_key`, an expected failure, has 200 due keys among a million renewed ones:
+  they were gone after 11.4 s, and after 0.5 s in its control, on a loaded machine. The pace allows 160,000 reads a second, and only a read tells an outdated entry from a due one.
+  A faster pace would take the node from its clients, and still grow with the count. Removing the entry at each renewal needs the former deadline, which a blind set does not read.
+  A rebuild after many renewals would scan a tenant with steady sessions without end. None of the three was built.
 - A sweep waits for its member's lag, and the members still conflict once that exceeds 0.5 s. Dividing the keys among them was not tried.

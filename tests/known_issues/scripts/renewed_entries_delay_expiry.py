@@ -62,4 +62,5 @@ def run(cluster: Cluster) -> Outcome:
     )
 
 
-run_scenario(run, memory_mib=1024)
+if __name__ == "__main__":
+    run_scenario(run, memory_mib=1024)
