@@ -23,7 +23,7 @@ otherwise. Paths are below `src/`.
 - With the logs and one table lost, a plan removed the empty tenants, and listed that (seen once).
 - A plan-only `recover` applies revocations, but prints "nothing has changed". A restore of snapshots ignores ids that only the backup has.
 - After a restart of all nodes, a quiet team reads up to 35 s of other teams' log. Two of nine runs on saturated cores stopped for 5.6 s (seen).
-- A rebuild's spool can exhaust a log's disk if they share it. `is_blocking_trim` is missing from the problems of `status` and from the metrics.
+- A rebuild's spool can exhaust a log's disk if they share it.
 - With two coordinators stalled for 0.9 s at a time, no commit with a time to live succeeded (seen once, before the last clock fixes). Long expiring keys may starve fetches through `has_deadline_backlog`.
 - A negative cluster time may result if a `wall_offset` is stored and all clocks reboot to 1970. A client that is frozen for over 10 minutes may get 1022 after a lost reply.
 - A growth restriction can cancel a half-finished evacuation that uses the margin. The choice of the team to evacuate ignores space. A compaction above a disk's reserve briefly makes its team full.
@@ -37,7 +37,6 @@ otherwise. Paths are below `src/`.
 - An unmarked copy inherits the backup's `store_id`, so `is_own_backup` may be true there.
 - A spill file that is missing, cut at a frame boundary or damaged in its first header looks like a trim on that replica. No seed among 400 reached a spill.
 - A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
-- On a full disk, RocksDB seems to repeat failing compactions: they take 90% of `ARenewedKeyExpiresWhileFullDisksRefuseTheEntriesOfOthers/rocksdb`, which needs over 70 s of CPU time (seen).
 - No test covers a truncated object in a store that lists no sizes.
 
 ## Failing seeds

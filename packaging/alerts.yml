@@ -110,7 +110,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: A storage team is almost full. `cirruskv status` names the refused tenants.
+          summary: A storage team is almost full, or keeps nearly full logs from being trimmed. `cirruskv status` names the refused tenants.
 
       - alert: CirrusKVTenantNearStorageQuota
         expr: max by (tenant) (cirruskv_tenant_stored_bytes / cirruskv_tenant_storage_quota_bytes) > 0.9

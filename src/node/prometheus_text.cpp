@@ -104,8 +104,10 @@ void PrometheusText::add_cluster(const ClusterStatus& status) {
   add("cluster_tolerated_availability_zone_failures",
       static_cast<double>(tolerance.availability_zone_count));
   if (status.controller.has_value()) {
-    const auto full_count = std::ranges::count_if(status.controller->teams,
-                                                  &Team::refuses_any_growth, &TeamStatus::team);
+    const auto full_count =
+        std::ranges::count_if(status.controller->teams, [](const TeamStatus& entry) {
+          return entry.team.refuses_any_growth() || entry.team.is_blocking_trim;
+        });
     add("cluster_full_teams", static_cast<double>(full_count));
   }
 }

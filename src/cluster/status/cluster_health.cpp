@@ -309,6 +309,12 @@ class HealthAssessment {
         add_problem("Team {} is low on space and refuses growth{}", team.team.id,
                     team.team.is_full ? "" : " of the tenants that have filled it");
       }
+      if (team.team.is_blocking_trim) {
+        add_problem(
+            "Team {} has too few copies for a trim of the logs, which are low on space, so it "
+            "refuses growth; start its members, or add a machine",
+            team.team.id);
+      }
     }
   }
 

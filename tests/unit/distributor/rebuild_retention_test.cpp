@@ -1,5 +1,6 @@
 // The logs must not fill their disks for a member that a majority of its team can do without.
 
+#include "node/prometheus_text.h"
 #include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
 #include "unit/distributor/cluster_fixture.h"
@@ -85,6 +86,14 @@ TEST_F(SlowRebuild, IsNotNeededByTwoAbsentMembersWhoseTeamRefusesGrowth) {
   const Status status = write_rows_for(100s);
   ASSERT_EQ(describe(status), "disk_full");
   EXPECT_NE(status.get_error().message.find("too few copies"), std::string::npos);
+  const ClusterStatus report =
+      cluster_.run(fetch_cluster_status(cluster_.get_transport(), cluster_.get_cluster_file()));
+  EXPECT_TRUE(std::ranges::any_of(report.problems, [](const std::string& problem) {
+    return problem.find("too few copies for a trim") != std::string::npos;
+  }));
+  node::PrometheusText metrics;
+  metrics.add_cluster(report);
+  EXPECT_NE(metrics.to_string().find("\ncirruskv_cluster_full_teams 1\n"), std::string::npos);
   members_[0]->restart();
   members_[1]->restart();
   cluster_.get_world().run_for(20s);
