@@ -265,12 +265,16 @@ Task<Status> Repository::check_previous_manifest(SequenceNumber sequence,
     co_return make_error(ErrorCode::object_exists, "{} has manifest {}", store_->get_url(),
                          sequences->front());
   }
-  Result<Manifest> stored = co_await read_manifest(previous->sequence);
+  co_return co_await check_stored_manifest(*previous);
+}
+
+Task<Status> Repository::check_stored_manifest(const Manifest& manifest) const {
+  Result<Manifest> stored = co_await read_manifest(manifest.sequence);
   CIRRUS_CO_RETURN_IF_ERROR(stored);
-  stored->store_id = previous->store_id;
-  if (serialize(*stored) == serialize(*previous)) co_return Status();
+  stored->store_id = manifest.store_id;
+  if (serialize(*stored) == serialize(manifest)) co_return Status();
   co_return make_error(ErrorCode::object_exists, "another writer has replaced manifest {} of {}",
-                       previous->sequence, store_->get_url());
+                       manifest.sequence, store_->get_url());
 }
 
 Task<Result<Bytes>> Repository::read_object(std::string name, uint64_t offset, size_t size) const {
@@ -313,10 +317,13 @@ Task<Status> Repository::write_manifest(Manifest manifest,
   checks.push_back(check_objects(manifest));
   const std::vector<Status> results = co_await run_all(std::move(checks));
   for (const Status& result : results) CIRRUS_CO_RETURN_IF_ERROR(result);
-  status = co_await create_manifest(std::move(manifest));
+  status = co_await create_manifest(manifest);
   CIRRUS_CO_RETURN_IF_ERROR(status);
   // A mount may have vanished since the first check.
-  co_return co_await check_identity();
+  status = co_await check_identity();
+  // It may also have returned. Only the last manifest of an export is listed, after another read.
+  if (!status.is_ok() || identity_.owner.exported_tenant != kNoTenant) co_return status;
+  co_return co_await check_stored_manifest(manifest);
 }
 
 Task<Status> Repository::create_manifest(Manifest manifest) const {

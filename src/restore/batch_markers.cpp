@@ -27,7 +27,8 @@ Task<Status> check_fingerprint(Transaction& transaction, Bytes fingerprint) {
   CIRRUS_CO_RETURN_IF_ERROR(stored);
   if (!stored->rows.empty() && stored->rows.begin()->value == fingerprint) co_return Status();
   co_return make_error(ErrorCode::tenant_not_found,
-                       "the staging tenant is not open for this restore");
+                       "the staging tenant is not open for this restore; another command may have "
+                       "completed it");
 }
 
 Task<Status> remove_markers(Transaction& transaction) {

@@ -48,6 +48,8 @@ class StagingJob {
           status.get_error().code, "{}; repeat the command within {} s to continue",
           status.get_error().message, to_seconds(RenewRestoreRequest::kLeaseDuration));
     }
+    // Another command may be about to publish the tenants. If none is, their lease expires.
+    if (is_resumable() && status.has_error(ErrorCode::tenant_not_found)) co_return status;
     co_await lease_.abort_restore();
     co_return status;
   }

@@ -8,6 +8,10 @@ namespace {
 // Longer than a write or a deletion takes on a healthy disk.
 constexpr Duration kRecheckDelay = 15ms;
 
+// Longer than the deletion of trimmed segments takes on a slow disk.
+constexpr Duration kTrimDelay = 5s;
+constexpr std::string_view kFinishedTrim = "the deletion of trimmed segments";
+
 // A check reads all of a log, so only one in this many fenced logs gets it, and each restarted one.
 constexpr uint64_t kSamplingInterval = 4;
 
@@ -131,10 +135,11 @@ void LogInvariants::check_trim(const TappedCall<TrimMessage>& call) {
 void LogInvariants::check_files_later(Process& process, rpc::ServiceId log, Version last_version,
                                       std::string_view occasion) {
   const size_t start_count = process.get_start_count();
-  process.get_world().call_after(kRecheckDelay, [=, this, &process] {
-    if (!process.is_running() || process.get_start_count() != start_count) return;
-    check_files(process, log, last_version, occasion);
-  });
+  process.get_world().call_after(
+      occasion == kFinishedTrim ? kTrimDelay : kRecheckDelay, [=, this, &process] {
+        if (!process.is_running() || process.get_start_count() != start_count) return;
+        check_files(process, log, last_version, occasion);
+      });
 }
 
 void LogInvariants::check_files(Process& process, rpc::ServiceId log, Version last_version,
@@ -153,7 +158,12 @@ void LogInvariants::check_files(Process& process, rpc::ServiceId log, Version la
   const Result<log_role::ScannedLog> scanned = is_tail_only
                                                    ? log_role::scan_log_tail(directory, kMebibyte)
                                                    : log_role::scan_log(directory, kMebibyte);
-  if (!scanned.is_ok() || scanned->damage.has_value()) {
+  // A log does not verify the segments that it has trimmed, and deletes them in the background.
+  if (scanned.is_ok() && scanned->damage.has_value() && occasion != kFinishedTrim &&
+      scanned->index.get_last_version() < trim_limits_[log] &&
+      scanned->trim_point < trim_limits_[log] && !is_tail_only) {
+    check_files_later(process, log, last_version, kFinishedTrim);
+  } else if (!scanned.is_ok() || scanned->damage.has_value()) {
     const Error& error = scanned.is_ok() ? *scanned->damage : scanned.get_error();
     violations_.add("log: after {}, a log of {} is unusable: {}", occasion, process.get_name(),
                     error.to_string());

@@ -1,6 +1,7 @@
 // A restore is all or nothing, and reads little.
 
 #include "backup/verification.h"
+#include "restore/batch_markers.h"
 #include "unit/backups/backup_fixture.h"
 
 namespace cirrus::simulator {
@@ -122,6 +123,25 @@ TEST_F(Restore, ARepeatedRestoreContinuesAndThePausedOneChangesNothingLater) {
   const TenantId id = *cluster->run(get_database().find_tenant_id("copy"));
   EXPECT_EQ(count_stored_rows(id), tenant->compute_rows(version).size());
   EXPECT_EQ(get_metadata().get_tenant_names().size(), 3);
+}
+
+TEST_F(Restore, ACommandKeepsTheTenantsThatAnotherIsAboutToPublish) {
+  start_cluster();
+  start_backup();
+  Process& process = cluster->get_world().add_process("restorer");
+  const Future<Status> result =
+      start_paused_restore(process, wait_for_current_window().latest_version);
+  const Metadata metadata = get_metadata();
+  const auto [name, id] = *metadata.get_tenant_names().lower_bound(kStagingNamePrefix);
+  // The other command's last step before its publication.
+  ASSERT_EQ(describe(cluster->run(run_transaction(get_database(), get_database().open_tenant(name),
+                                                  restore::remove_markers))),
+            "ok");
+
+  process.resume();
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return result.is_ready(); }));
+  EXPECT_EQ(describe(result.get_value()), "tenant_not_found");
+  EXPECT_NE(get_metadata().find_tenant(id), nullptr);
 }
 
 TEST_F(Restore, ItOutlastsAnOutageOfTheStore) {
