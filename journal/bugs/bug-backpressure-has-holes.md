@@ -33,8 +33,7 @@ A quiet tenant resumed 1.0 and 0.7 s after the restart. A member that had missed
 
 With `--memory 256MiB`, the largest admitted commit of tiny rows with two feeds peaked at 169 MiB. With 16 feeds it caused no recovery, and delayed a neighbor by at most 387 ms at a load average of 100.
 
-**Still open:** 10 MB of large values peaked at 189 MiB with one feed, 274 with two and 334 with three, on a log node, which copies the record for each subscriber. The manual promises that such
-a commit fits with two feeds, so the byte limit stays; the logs would have to share one copy.
+**Still open:** 10 MB of large values with three feeds [exceed that memory](bug-large-record-is-copied-in-log.md).
 
 ## Costs
 

@@ -192,9 +192,11 @@ Task<Result<LogStore::WrittenFrame>> LogStore::write_next_group() {
       [group = std::move(unwritten_groups_.front().frame), file = active_segment_.file,
        segment_key = directory_.get_segment_key(active_segment_.number), offset = write_offset_,
        block_bytes = options_.block_bytes, should_measure_space, directory = directory_,
-       max_unmarked_offset,
-       &file_system = runtime_.get_disk().get_file_system()]() -> Result<WrittenFrame> {
-    EncodedFrame frame = group.encode(segment_key, offset, block_bytes);
+       max_unmarked_offset, frame = EncodedFrame(),
+       &file_system = runtime_.get_disk().get_file_system()]() mutable -> Result<WrittenFrame> {
+    // A large record must not stay in memory twice. A repeated write reuses the frame.
+    if (frame.bytes.empty())
+      frame = std::exchange(group, {}).encode(segment_key, offset, block_bytes);
     CIRRUS_RETURN_IF_ERROR(file->write_durably(offset, frame.bytes));
     if (frame.info.end_offset > max_unmarked_offset) {
       CIRRUS_RETURN_IF_ERROR(directory.write_reached_version(frame.info.directory.last_version));

@@ -60,16 +60,22 @@ class PosixFile final : public File {
     if (!is_aligned || bytes.empty() || !set_direct(true).is_ok()) {
       return File::write_durably(offset, bytes);
     }
-    const auto blocks = std::make_unique_for_overwrite<Block[]>(bytes.size() / sizeof(Block));
-    std::memcpy(blocks.get(), bytes.data(), bytes.size());
-    const ssize_t count =
-        TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), blocks.get(), bytes.size(), offset));
-    // These two errors reject the request before any I/O.
-    if (count < 0 && errno != EINVAL && errno != EOPNOTSUPP) return make_file_error("write", path_);
-    const size_t written_bytes = std::max<ssize_t>(count, 0);
+    const size_t buffer_bytes = std::min(bytes.size(), kMaxDirectWriteBytes);
+    const auto blocks = std::make_unique_for_overwrite<Block[]>(buffer_bytes / sizeof(Block));
+    while (!bytes.empty()) {
+      const size_t size = bytes.copy(reinterpret_cast<char*>(blocks.get()), buffer_bytes);
+      const ssize_t count =
+          TEMP_FAILURE_RETRY(pwrite(descriptor_.get(), blocks.get(), size, offset));
+      // These two errors reject the request before any I/O.
+      if (count < 0 && errno != EINVAL && errno != EOPNOTSUPP)
+        return make_file_error("write", path_);
+      const size_t written_bytes = std::max<ssize_t>(count, 0);
+      offset += written_bytes;
+      bytes.remove_prefix(written_bytes);
+      if (written_bytes < size) return File::write_durably(offset, bytes);
+    }
     // RWF_DSYNC would save this call, but FUSE file systems in direct_io mode ignore that flag.
-    if (written_bytes == bytes.size()) return sync();
-    return File::write_durably(offset + written_bytes, bytes.substr(written_bytes));
+    return sync();
   }
 
   Status resize(uint64_t size) override {
@@ -105,6 +111,9 @@ class PosixFile final : public File {
   }
 
  private:
+  // Bounds the aligned copy of a large write.
+  static constexpr size_t kMaxDirectWriteBytes = 4 * kMebibyte;
+
   struct alignas(4 * kKibibyte) Block {
     std::array<char, 4 * kKibibyte> bytes;
   };

@@ -1,7 +1,7 @@
 """A commit of 10 MB with three feeds takes log and storage nodes above the minimum --memory.
 
 Trigger: single-role nodes with `--memory 256MiB`, three feeds over all keys of a tenant, and one
-commit of 99 values of 99,000 bytes. The control has one feed.
+commit of 99 values of 99,000 bytes. The control has two feeds.
 """
 
 import re
@@ -13,7 +13,7 @@ from harness import Cluster, Outcome, get_error_code, run_scenario, run_transact
 from support_services_common import IS_CONTROL
 
 MEMORY_MIB = 256
-FEED_COUNT = 1 if IS_CONTROL else 3
+FEED_COUNT = 2 if IS_CONTROL else 3
 SET_COUNT = 99
 
 

@@ -3,8 +3,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
+#include "base/random.h"
 #include "runtime/real/posix_file_system.h"
 #include "support/temporary_directory.h"
 
@@ -12,6 +14,7 @@ namespace {
 
 thread_local int data_sync_count = 0;
 thread_local int next_sync_error = 0;
+thread_local size_t max_direct_write_bytes = 0;
 thread_local bool should_interrupt_allocation = false;
 
 }  // namespace
@@ -31,6 +34,12 @@ extern "C" int fsync(int descriptor) {
   return static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
+extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  if ((fcntl(descriptor, F_GETFL) & O_DIRECT) != 0)
+    max_direct_write_bytes = std::max(max_direct_write_bytes, size);
+  return syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+}
+
 extern "C" int posix_fallocate(int descriptor, off_t offset, off_t size) {
   if (std::exchange(should_interrupt_allocation, false)) return EINTR;
   return posix_fallocate64(descriptor, offset, size);
@@ -45,6 +54,18 @@ TEST(SystemCalls, DirectDurableWriteEndsWithASync) {
   data_sync_count = 0;
   ASSERT_TRUE(file->write_durably(0, Bytes(4 * kKibibyte, 'x')).is_ok());
   EXPECT_EQ(data_sync_count, 1);
+}
+
+TEST(SystemCalls, LargeDurableWriteUsesABoundedBufferAndOneSync) {
+  const TemporaryDirectory directory;
+  const auto file = *PosixFileSystem(directory.get_path()).open_file("file", OpenMode::truncate);
+  const Bytes bytes = Random(1).draw_bytes(9 * kMebibyte);
+  data_sync_count = 0;
+  max_direct_write_bytes = 0;
+  ASSERT_TRUE(file->write_durably(4 * kKibibyte, bytes).is_ok());
+  EXPECT_EQ(data_sync_count, 1);
+  EXPECT_LE(max_direct_write_bytes, 4 * kMebibyte);
+  EXPECT_TRUE(*file->read(4 * kKibibyte, 2 * bytes.size()) == bytes);
 }
 
 TEST(SystemCalls, SyncMayBeRepeatedOnlyAfterALackOfSpace) {
