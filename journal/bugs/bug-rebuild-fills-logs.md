@@ -6,7 +6,7 @@
   and the distributor released only unhealthy members, and only after the logs had refused growth for 15 s.
 - **Fix.** Three parts:
   1. The receiver stores its team's committed stream in unnamed files, which the new copy replays first. The sender holds nothing.
-  2. The distributor releases any member that trails a majority of recoverable copies once the logs are within a factor of two of pausing growth. Absent members get the 5 s timeout
+  2. The distributor releases a member that trails a majority of recoverable copies ([if it has none itself](bug-trailing-copy-is-released.md)) once the logs are within a factor of two of pausing growth. Absent members get the 5 s timeout
      at that point too. A team without that majority releases nobody, and refuses growth itself.
   3. A member with a damaged or trimmed copy advances its retained version with each expired checkpoint, as a spare does, but only if a majority confirms later copies.
 - **A regression.** A model that tested this fix filled a member's disk of 400 MiB with the spool, which had no budget: the team refused writes, and the rebuild repeated without end

@@ -34,7 +34,8 @@ class RetentionPlanner {
         member.boot_id = report->boot_id;
       } else if (member.is_released()) {
         continue;
-      } else if (is_trailing(team, member)) {
+      } else if (is_trailing(team, member) && !health_table_.has_copy(team.id, member)) {
+        // A recoverable copy counts toward the tolerated losses until its hold timeout.
         CIRRUS_PROBE("a trailing storage node is released for log space");
         member.retention_version = TeamMember::kReleased;
       } else if (has_hold_expired(member) && has_majority_of_copies(team)) {

@@ -620,6 +620,24 @@ TEST_F(PlannerTest, TeamWithoutAMajorityBlocksTheTrimOnlyWhileLogsAreShortOfSpac
   EXPECT_EQ(count_released_members(), 1);
 }
 
+// Otherwise the loss of its two teammates would lose commits, although it has not failed.
+TEST_F(PlannerTest, TrailingMemberIsReleasedForLogSpaceOnlyWithoutARecoverableCopy) {
+  add_nodes(4);
+  NodeReport& log_node = nodes.back().report;
+  stalled_disks.insert(log_node.node.id);
+  log_node.storage.reset();
+  log_node.disk_space.device_id = 1;
+  log_node.roles = {{.reclaimable_bytes = kGibibyte}};
+  run_rounds(3);
+  stalled_disks.insert(get_member(0).report.node.id);
+  log_node.disk_space.available_bytes = 4 * kGibibyte;
+  run_rounds(10);
+  EXPECT_EQ(count_released_members(), 0);
+  get_member(0).report.storage->has_complete_copy = false;
+  run_rounds(1);
+  EXPECT_EQ(count_released_members(), 1);
+}
+
 TEST_F(PlannerTest, NodesOnOneDiskReserveAllUnpersistedBytesButOneCompaction) {
   add_nodes(3);
   for (NodeStatus& node : nodes) {
