@@ -52,7 +52,7 @@ A second model reviewed the operator's change by reading, and accepted it: the a
 ## What it does not check
 
 - The operator gives up the logs whenever a copy waits for them. A needless wait therefore fails a seed only if the resulting plan loses a row.
-- A loss that names a tenant permits the loss of any earlier row of it that no present disk holds. The listed number of seconds is not compared.
+- The listed seconds are checked only against the span of the tenant's missing rows, so an overstatement passes. The 40 s before a crash are left to `Durations/UnpersistedCommits.*`.
 - Quarantined copies count as present only with their `former-copy` file, and the rows of dropped ranges only as the base of later commits.
 - Logs count for a copy if they continue its own stream, or all streams. The second case covers [moved rows](moved-rows.md).
 - A rollback that no present disk reveals needs no `recover`, so its rows are exempt from the listing.

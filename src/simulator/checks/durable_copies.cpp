@@ -55,10 +55,13 @@ ClonedCopy::ClonedCopy(Process& process, const ClusterOptions& options,
       replica(open_quarantined_copy(file_system, options, directory)) {}
 
 bool DurableCopies::DiskContent::has_copy(const RangeCopy& copy) const {
-  // Like a clear that is not yet durable, one that was applied early leaves the copy recoverable.
+  // Like a clear that is not yet durable, one that was applied early leaves the copy recoverable,
+  // unless the copy has passed the version of that clear without finding it.
   storage::ShardMap recoverable_shards = shards;
-  for (const storage::ShardRecord& part : shards.list_awaiting_clear())
-    recoverable_shards.set_copy_state(part.range, storage::CopyState::complete);
+  for (const storage::ShardRecord& part : shards.list_awaiting_clear()) {
+    if (part.state.clear_version > marker.version)
+      recoverable_shards.set_copy_state(part.range, storage::CopyState::complete);
+  }
   return (copy.team == kNoTeam || copy.team == marker.team) && marker.version >= copy.min_version &&
          recoverable_shards.has_copy_state(copy.range.begin, copy.range.end,
                                            storage::CopyState::complete);

@@ -4,6 +4,14 @@
 #include "protocol/log_messages.h"
 
 namespace cirrus::simulator {
+namespace {
+
+bool is_tenant_listed(const RowLedger& ledger, const LostRows& rows, TenantId tenant) {
+  return std::ranges::any_of(
+      rows.tenants, [&](const Bytes& name) { return ledger.is_name_of_tenant(name, tenant); });
+}
+
+}  // namespace
 
 LossOracle::LossOracle(MessageTap& tap, const ClusterOptions& options, Violations& violations)
     : options_(options), violations_(violations) {
@@ -66,9 +74,7 @@ void LossOracle::record_undetectable_rollback(Version version, const RowLedger& 
 bool LossOracle::is_row_listed(const RowLedger& ledger, size_t row_index) const {
   const RowLedger::Row& row = ledger.get_rows()[row_index];
   const auto lists_tenant = [&](const LostRows& rows) {
-    return std::ranges::any_of(rows.tenants, [&](const Bytes& name) {
-      return ledger.is_name_of_tenant(name, row.tenant);
-    });
+    return is_tenant_listed(ledger, rows, row.tenant);
   };
   const bool is_tenant_removed = std::ranges::all_of(
       ledger.get_rows(),
@@ -83,7 +89,44 @@ bool LossOracle::is_row_listed(const RowLedger& ledger, size_t row_index) const 
   });
 }
 
+// The listed counts omit the versions that recoveries skip, and so does the count of lost versions.
+void LossOracle::check_listed_duration(const RowLedger& ledger, TenantId tenant) {
+  const std::vector<RowLedger::Row>& rows = ledger.get_rows();
+  Version listed_count = 0;
+  size_t row_count = 0;
+  Version last_kept_version = std::numeric_limits<Version>::max();
+  for (const AcceptedLoss& loss : accepted_losses_) {
+    last_kept_version =
+        std::min(last_kept_version, loss.report.last_kept_version.value_or(last_kept_version));
+    for (const LostRows& part : loss.report.parts) {
+      if (!is_tenant_listed(ledger, part, tenant)) continue;
+      if (!part.missing_version_count.has_value()) return;
+      listed_count += *part.missing_version_count;
+      // Without the transaction that may have been running at the listing.
+      row_count = std::max(row_count, loss.row_count - 1);
+    }
+  }
+  Version lost_count = 0;
+  std::optional<Version> count_since_missing_row;
+  for (size_t index = 0; index < row_count && rows[index].version <= last_kept_version; ++index) {
+    const RowLedger::Row& row = rows[index];
+    if (count_since_missing_row.has_value()) {
+      const Version step = row.version - rows[index - 1].version;
+      if (step <= options_.limits.max_commit_expiry) *count_since_missing_row += step;
+    }
+    if (row.tenant != tenant) continue;
+    if (row.is_missing) lost_count += count_since_missing_row.value_or(0);
+    count_since_missing_row = row.is_missing ? std::optional<Version>(0) : std::nullopt;
+  }
+  if (lost_count > 0) CIRRUS_PROBE("the loss oracle checks a listed duration");
+  if (lost_count <= listed_count) return;
+  violations_.add("recover: the lost rows of {} span {} versions, but the accepted losses list {}",
+                  ledger.get_tenant_names().at(tenant), lost_count, listed_count);
+}
+
 void LossOracle::check_missing_rows(const RowLedger& ledger) {
+  for (const auto& [tenant, name] : ledger.get_tenant_names())
+    check_listed_duration(ledger, tenant);
   for (size_t index = 0; index < ledger.get_rows().size(); ++index) {
     const RowLedger::Row& row = ledger.get_rows()[index];
     if (!row.is_missing) continue;

@@ -11,6 +11,7 @@ namespace cirrus::simulator {
 //    row's transaction had begun.
 // 2. No row is missing that the present disks held while the command ran.
 // 3. While no log is lost, no loss lists a tenant that the present disks hold completely.
+// 4. The missing rows of a tenant span no more versions than the accepted losses state.
 class LossOracle {
  public:
   // Requires: no node has started yet.
@@ -36,6 +37,7 @@ class LossOracle {
   };
 
   bool is_row_listed(const RowLedger& ledger, size_t row_index) const;
+  void check_listed_duration(const RowLedger& ledger, TenantId tenant);
 
   const ClusterOptions& options_;
   Violations& violations_;

@@ -69,13 +69,23 @@ TEST_F(BackupConsistency, AMovingShardsMutationsApplyOnceThroughNewAndRemovedTea
   options.roles.distributor->min_split_bytes = 2 * kKibibyte;
   options.roles.distributor->max_split_bytes = 4 * kKibibyte;
   options.configuration.spare_storage_count = 1;
-  start_cluster(500);
+  start_cluster(5000);
   start_backup();
   ProcessList added_nodes;
   for (int count = 0; count < 4; ++count) {
     added_nodes.push_back(cluster->add_machine({kStorageOnly}).nodes.front());
   }
-  run_for(20s);
+  const KeyRange tenant_range = get_tenant_range(get_metadata().find_tenant_by_name("shop")->id);
+  const auto has_tenant_moved = [&] {
+    const Metadata current = get_metadata();
+    for (const auto shard :
+         current.get_shards().find_intersecting(tenant_range.begin, tenant_range.end)) {
+      if (shard.value.owner != kFirstTeamId) return true;
+    }
+    return false;
+  };
+  for (int count = 0; count < 120 && !has_tenant_moved(); ++count) run_for(1s);
+  ASSERT_TRUE(has_tenant_moved());
   const Metadata metadata = get_metadata();
   ASSERT_EQ(metadata.get_teams().size(), 2);
   // Without the spare, the loss of a member evacuates the new team.
@@ -93,7 +103,10 @@ TEST_F(BackupConsistency, AMovingShardsMutationsApplyOnceThroughNewAndRemovedTea
   size_t checked_count = 0;
   bool had_moves = false;
   for (const backup::Manifest& manifest : read_manifests()) {
-    if (!std::exchange(had_moves, !manifest.layout.moving_ranges.empty())) continue;
+    const bool has_moves = std::ranges::any_of(
+        manifest.layout.moving_ranges,
+        [&](const auto& move) { return !move.range.intersect(tenant_range).is_empty(); });
+    if (!std::exchange(had_moves, has_moves)) continue;
     EXPECT_EQ(check_restore(manifest.end_version), "ok");
     ++checked_count;
   }

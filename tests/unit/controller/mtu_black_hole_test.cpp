@@ -49,19 +49,20 @@ TEST_F(MtuBlackHole, SlowNetworkCausesOnlyOneResignation) {
   EXPECT_EQ(resignation_count_, 1);
 }
 
+// Each range of seeds has shown a longer gap, at two different commits.
 TEST_F(MtuBlackHole, InTwoOfFiveZonesStopsCommitsForLessThanFiveSeconds) {
-  Duration max_gap{};
-  for (uint64_t seed = 201; seed <= 440 && max_gap < 5s; ++seed) {
-    SCOPED_TRACE(seed);
-    start_machines(5, seed);
-    const ProcessList nodes = get_other_nodes({&cluster->find_role(RoleKind::controller)});
-    for (const uint64_t index : {seed, seed + 1}) {
-      get_network().limit_segment_size(*nodes[index % nodes.size()], kMaxSegmentBytes);
+  for (const auto& [first_seed, last_seed] : {std::pair<uint64_t, uint64_t>{1, 48}, {201, 440}}) {
+    for (uint64_t seed = first_seed; seed <= last_seed; ++seed) {
+      SCOPED_TRACE(seed);
+      start_machines(5, seed);
+      const ProcessList nodes = get_other_nodes({&cluster->find_role(RoleKind::controller)});
+      for (const uint64_t index : {seed, seed + 1}) {
+        get_network().limit_segment_size(*nodes[index % nodes.size()], kMaxSegmentBytes);
+      }
+      ASSERT_LT(run_transactions(10s), 5s);
+      check_acknowledged_commits();
     }
-    max_gap = std::max(max_gap, run_transactions(10s));
-    check_acknowledged_commits();
   }
-  EXPECT_LT(max_gap, 5s);
 }
 
 }  // namespace

@@ -47,6 +47,21 @@ TEST_F(ImprovementBudget, IsNotRenewedByAnElection) {
   EXPECT_EQ(add_log_node(), 0);
 }
 
+// The script `no_fault` adds only machines with storage.
+TEST_F(ImprovementBudget, CoversStatelessAndLogMachinesInAnyOrder) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.machines = std::vector(5, MachineLayout{kAnyRole})}, seed);
+    get_world().run_for(60s);
+    recovery_count = 0;
+    for (int index = 0; index < 3; ++index) {
+      cluster->add_machine({(seed >> index) % 2 == 0 ? kStatelessOnly : kLogOnly});
+      run_transactions(8s);
+    }
+    EXPECT_EQ(recovery_count, 1);
+  }
+}
+
 class ProxyLink : public ClusterFixture {
  protected:
   void SetUp() override {

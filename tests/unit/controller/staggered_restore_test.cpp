@@ -1,6 +1,8 @@
 // All nodes are restored from snapshots of two instants. The later ones hold a cluster state that
 // has retired the generation whose logs the earlier ones hold.
 
+#include <set>
+
 #include "cluster/streams/stream_cursor.h"
 #include "protocol/sequencer_messages.h"
 #include "roles/distributor/distributor.h"
@@ -63,6 +65,26 @@ class StaggeredRestore : public ClusterFixture {
     get_world().run_for(10s);
   }
 
+  // A restored copy exists, so the loss may cover only the last commits of the one tenant.
+  static void check_range_loss(const LossReport& loss) {
+    EXPECT_TRUE(loss.added_tenants.empty());
+    EXPECT_TRUE(loss.removed_tenants.empty());
+    std::set<Bytes> tenants;
+    for (const LostRows& rows : loss.parts) {
+      tenants.insert(rows.tenants.begin(), rows.tenants.end());
+      EXPECT_TRUE(rows.best_copy.has_value());
+      EXPECT_TRUE(rows.missing_version_count.has_value());
+    }
+    EXPECT_EQ(tenants, std::set<Bytes>{"default"});
+  }
+
+  // Returns the count of the losses of ranges that remained after a recovery.
+  size_t accept_range_losses() {
+    const std::vector<LossReport> losses = accept_reported_losses(*cluster);
+    std::ranges::for_each(losses, check_range_loss);
+    return losses.size();
+  }
+
   // Accepts the plan with all its losses. Returns the count of those that consist of ranges.
   size_t recover_after_dry_run(bool may_omit_log_groups = false) {
     const Result<RecoveryPlan> plan =
@@ -73,8 +95,14 @@ class StaggeredRestore : public ClusterFixture {
     EXPECT_LE(
         std::ranges::count_if(plan->losses, [](const auto& loss) { return loss.parts.empty(); }),
         1);
-    for (const LossReport& loss : plan->losses)
+    for (const LossReport& loss : plan->losses) {
       EXPECT_EQ(loss.last_committed_version, std::nullopt);
+      if (loss.parts.empty()) {
+        EXPECT_EQ(loss.last_kept_version, plan->newest_version);
+      } else {
+        check_range_loss(loss);
+      }
+    }
     EXPECT_TRUE(
         cluster->run(accept_plan(*cluster, *plan, plan->losses, may_omit_log_groups)).is_ok())
         << plan->waiting_for;
@@ -119,6 +147,8 @@ TEST_F(StaggeredRestore, MarkedRestoreReadsTheMetadataFromARetiredGeneration) {
   const Result<RecoveryPlan> plan = cluster->run(fetch_recovery_plan(*cluster, false));
   ASSERT_TRUE(plan.is_ok()) << plan.get_error().message;
   ASSERT_EQ(plan->waiting_for, "");
+  ASSERT_EQ(plan->losses.size(), 1U);
+  EXPECT_EQ(plan->losses[0].acceptance, LossAcceptance::implied);
   ASSERT_TRUE(cluster->run(accept_plan(*cluster, *plan, plan->losses, false)).is_ok());
   get_world().run_for(60s);
   check_restored_cluster();
@@ -150,7 +180,7 @@ TEST_F(StaggeredRestore, RecoveryWithoutTheLastLogsReadsTheRetiredGeneration) {
   take_early_snapshots({});
   retire_generation();
   restore_snapshots();
-  EXPECT_GT(recover_after_dry_run(true), 0U);
+  EXPECT_EQ(recover_after_dry_run(true), 1U);
   EXPECT_TRUE(accept_reported_losses(*cluster).empty());
   check_restored_cluster();
 }
@@ -164,7 +194,7 @@ TEST_F(StaggeredRestore, UnforcedRecoveryReadsTheRetiredGeneration) {
   EXPECT_FALSE(fetch_status().is_available);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  EXPECT_EQ(accept_range_losses(), 1U);
   check_restored_cluster();
 }
 
@@ -212,7 +242,7 @@ TEST_F(StaggeredRestore, CopiesReadTheTailFromALateLog) {
   get_world().run_for(10s);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  EXPECT_EQ(accept_range_losses(), 1U);
   check_restored_cluster();
   EXPECT_EQ(read_value("tail key"), "value");
 }
@@ -274,7 +304,7 @@ TEST_F(StaggeredRestoreOfTwoTeams, OldCopyOfAMovedRangeReadsTheRetiredGeneration
   restore_snapshots();
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  EXPECT_EQ(accept_range_losses(), 1U);
   get_world().run_for(60s);
   EXPECT_EQ(read_value("key"), kValue);
   EXPECT_EQ(read_value("logged key"), "value");
@@ -343,8 +373,8 @@ class StaggeredRestoreOfMoves : public StaggeredRestoreOfTwoTeams,
   void recover_from_snapshots() {
     restore_snapshots();
     ASSERT_FALSE(cluster->inspect().view.has_value());
-    recover_after_dry_run();
-    accept_reported_losses(*cluster);
+    EXPECT_EQ(recover_after_dry_run(), 1U);
+    EXPECT_LE(accept_range_losses(), 1U);
     get_world().run_for(60s);
   }
 
@@ -429,7 +459,7 @@ TEST_F(StaggeredRestore, RetiredLogThatStartsLateIsRead) {
   get_world().run_for(10s);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  EXPECT_EQ(accept_range_losses(), 1U);
   get_world().run_for(60s);
   EXPECT_EQ(read_value("key"), kValue);
 }
@@ -444,7 +474,7 @@ TEST_F(StaggeredRestore, TeamThatStartsLateReadsTheRetiredLogs) {
   get_world().run_for(10s);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
-  EXPECT_EQ(accept_reported_losses(*cluster).size(), 1U);
+  EXPECT_EQ(accept_range_losses(), 1U);
   get_world().run_for(60s);
   EXPECT_EQ(read_value("key"), kValue);
 }
@@ -468,7 +498,7 @@ TEST_F(StaggeredRestore, RecoveryWithAnAbsentMemberOmitsNoLogWithoutALossId) {
   get_world().run_for(10s);
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
-  accept_reported_losses(*cluster);
+  EXPECT_LE(accept_range_losses(), 1U);
   check_restored_cluster();
   EXPECT_EQ(read_value("later key"), "value");
 }
@@ -501,8 +531,8 @@ TEST_F(StaggeredRestore, CopiesOfDrainedNodesReadTheLoggedCommits) {
     node->wipe_disk();
   }
   restore_snapshots();
-  recover_after_dry_run();
-  accept_reported_losses(*cluster);
+  EXPECT_EQ(recover_after_dry_run(), 1U);
+  EXPECT_EQ(accept_range_losses(), 0U);
   get_world().run_for(60s);
   EXPECT_EQ(read_value("logged key"), "value");
 }
@@ -554,7 +584,7 @@ class RestoreWithLateNodes : public StaggeredRestore, public testing::WithParamI
     get_world().run_for(10s);
     ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
     get_world().run_for(60s);
-    EXPECT_FALSE(accept_reported_losses(*cluster).empty());
+    EXPECT_EQ(accept_range_losses(), 1U);
     get_world().run_for(60s);
   }
 

@@ -65,15 +65,19 @@ TEST_F(StatusAccuracy, RecoveryDurationIgnoresATermBeforeThePublishedGeneration)
   stop_logs();
   get_world().run_for(500ms);
   get_network().heal();
-  for (int count = 0; count < 50; ++count) {
-    get_world().run_for(40ms);
-    // A blocked controller may resign for the returning node, whose term can begin 0.5 s later.
-    ClusterStatus status = fetch_status();
-    if (!status.controller.has_value()) {
-      get_world().run_for(500ms);
-      status = fetch_status();
+  // A blocked controller may resign once for the returning node, whose term can begin 0.5 s later.
+  constexpr Duration kPollInterval = 40ms;
+  Duration time_without_controller{};
+  for (int count = 0; count < 50;) {
+    get_world().run_for(kPollInterval);
+    const ClusterStatus status = fetch_status();
+    if (status.controller.has_value()) {
+      ASSERT_LT(status.controller->recovery.duration, 60s);
+      ++count;
+    } else {
+      ASSERT_LE(time_without_controller, 500ms);
+      time_without_controller += kPollInterval;
     }
-    ASSERT_LT(status.controller.value().recovery.duration, 60s);
   }
 }
 

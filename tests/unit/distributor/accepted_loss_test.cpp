@@ -253,9 +253,26 @@ TEST_F(ForcedRecovery, IncompleteTeamWithoutLogsIsAListedLoss) {
   const ProcessList current_members = lose_logs_and_stop_current_members();
   ASSERT_EQ(describe(run_recover(true)), "ok");
   EXPECT_EQ(read_values(), make_values("unavailable"));
-  EXPECT_EQ(fetch_reported_losses(*cluster).size(), 1);
+  const auto check_loss = [&](bool is_copy_current) {
+    const std::vector<LossReport> losses = fetch_reported_losses(*cluster);
+    ASSERT_EQ(losses.size(), 1);
+    EXPECT_TRUE(losses[0].added_tenants.empty());
+    EXPECT_TRUE(losses[0].removed_tenants.empty());
+    ASSERT_EQ(losses[0].parts.size(), 1);
+    const LostRows& rows = losses[0].parts[0];
+    EXPECT_EQ(rows.tenants, names);
+    ASSERT_TRUE(rows.best_copy.has_value());
+    EXPECT_EQ(std::ranges::count(current_members, rows.best_copy, &Process::get_address),
+              is_copy_current ? 1 : 0);
+    // The old copy stopped kPersistenceDelay before the others.
+    ASSERT_TRUE(rows.missing_version_count.has_value());
+    EXPECT_EQ(*rows.missing_version_count < kPersistenceDelay / 1s * kVersionsPerSecond,
+              is_copy_current);
+  };
+  check_loss(/*is_copy_current=*/false);
   for (Process* node : current_members) node->restart();
   ASSERT_EQ(describe(run_recover(true)), "ok");
+  check_loss(/*is_copy_current=*/true);
   accept_losses();
   EXPECT_EQ(read_values(), make_values("new"));
   expect_full_service();

@@ -154,6 +154,30 @@ TEST_P(DeadlineIndexModel, EveryDueRowIsFoundWhateverInterleavesWithItsSweep) {
   }
 }
 
+TEST_P(DeadlineIndexModel, MemoryHoldsOnlyTheEntriesThatNoBatchHasStored) {
+  constexpr size_t kBatchRowCount = 500;
+  constexpr size_t kKeyBytes = 100;
+  index.track_tenant(kTenant);
+  advance_scan();
+  for (int batch_index = 0; batch_index < 10; ++batch_index) {
+    for (size_t count = 0; count < kBatchRowCount; ++count) {
+      set_row(make_absolute_key(kTenant, random.draw_bytes(kKeyBytes)),
+              now + random.draw_duration(1s, 40s));
+    }
+    advance_batch(/*is_disk_full=*/false);
+    EXPECT_GE(index.get_memory_bytes(), kBatchRowCount * kKeyBytes);
+    EXPECT_LE(index.get_memory_bytes(), kBatchRowCount * kKibibyte);
+    complete_batch();
+    EXPECT_EQ(index.get_memory_bytes(), 0);
+    EXPECT_FALSE(index.has_due_entry(kTenant, now));
+    DeadlineLimits limits{UnixTime::max(), SIZE_MAX, SIZE_MAX};
+    EXPECT_TRUE(index.peek_unstored_entries(kTenant, now, limits).empty());
+  }
+  now += 40s;
+  sweep_all_due_rows();
+  EXPECT_TRUE(rows.empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DeadlineIndexModel, testing::Range<uint64_t>(0, 20));
 
 // 10,000 stored rows, of which one is due in each millisecond.

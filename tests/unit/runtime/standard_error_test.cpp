@@ -59,6 +59,33 @@ TEST(StandardErrorWriter, RuntimeWaitsForUnwrittenLinesUntilTheFlushTimeout) {
   EXPECT_EQ(pclose(output), 0);
 }
 
+// The lines exceed the pipe's capacity, and the parent reads none before the child calls exit().
+TEST(StandardErrorWriter, ExitDeliversTheQueuedLinesUnlessTheFlushTimeoutPasses) {
+  constexpr int kLineCount = 500;
+  if (const char* marker_path = std::getenv(kMarkerVariable)) {
+    // Never destroyed, so that only exit() can wait for it.
+    static auto* const kWriter = new StandardErrorWriter();
+    for (int index = 0; index < kLineCount; ++index) {
+      ASSERT_TRUE(kWriter->enqueue_line(fmt::format("{:<1000}\n", index)));
+    }
+    std::ofstream(marker_path).close();
+    return;
+  }
+  const TemporaryDirectory directory;
+  const std::string marker_path = directory.get_path() + "/marker";
+  const Instant start_time = std::chrono::steady_clock::now();
+  FILE* output = start_child_process(marker_path);
+  ASSERT_TRUE(wait_for_marker(marker_path, true));
+  usleep(100'000);
+  int line_count = 0;
+  for (std::array<char, 2048> line{}; fgets(line.data(), line.size(), output) != nullptr;) {
+    if (line.data() == fmt::format("{:<1000}\n", line_count)) ++line_count;
+  }
+  EXPECT_EQ(pclose(output), 0);
+  // A loaded machine may need longer than the flush timeout.
+  if (std::chrono::steady_clock::now() - start_time < 1s) EXPECT_EQ(line_count, kLineCount);
+}
+
 TEST(StandardErrorWriter, FullPipeDropsEventsAndReportsTheirCount) {
   if (const char* marker_path = std::getenv(kMarkerVariable)) {
     RealRuntime runtime;
