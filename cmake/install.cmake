@@ -4,7 +4,7 @@ include(CMakePackageConfigHelpers)
 
 install(TARGETS cirruskv DESTINATION bin)
 install(FILES packaging/alerts.yml packaging/dashboard.json DESTINATION share/cirruskv)
-install(FILES README.md DESTINATION share/doc/cirruskv OPTIONAL)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/cirruskv OPTIONAL)
 install(DIRECTORY docs examples DESTINATION share/doc/cirruskv PATTERN __pycache__ EXCLUDE)
 
 # The component `client` is also packaged alone.

@@ -61,7 +61,11 @@ class PrefixCopy:
 
     @fdb.transactional
     def _read_prefix(self, tr: Any) -> tuple[dict[bytes, bytes], bytes]:
-        rows = {key: value for key, value in tr.get_range_startswith(self._prefix)}
+        # get_range_startswith() refuses the empty prefix.
+        key_values = (
+            tr.get_range_startswith(self._prefix) if self._prefix else tr.get_range(b"", b"\xff")
+        )
+        rows = {key: value for key, value in key_values}
         next_version = tr.get_read_version().wait() + 1
         return rows, self._changes_key + next_version.to_bytes(8, "big") + bytes(6)
 

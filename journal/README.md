@@ -136,6 +136,8 @@ Each file records one design decision: the problem, the options with their measu
 - [The independent check of 0.4.0](final-check.md)
 - [The manual](manual.md)
 - [The simulator runs `recover` against an oracle](loss-oracle.md)
+- [The manual of 0.5.0 against the product](manual-review.md)
+- [Review of the weakened checks](weakened-checks.md)
 - [Promises that were weaker than the brief, or disagreed](promise-corrections.md)
 - [Restored checks](restored-checks.md)
 - [An independent test of the fixes for 0.4.0](review-of-0.4.0.md)

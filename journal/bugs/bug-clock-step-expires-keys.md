@@ -6,4 +6,5 @@
 - **Fix:** [The cluster clock](../cluster-clock.md) also needs the elapsed time of the anchored boot clocks.
 - **Tests:** `ClockStep.*`, and the fault `wall_clock_step` in seeds.
 - **Cost:** The controller reads the coordinators' clocks once a second, and writes the register once more after a coordinator has changed or rebooted.
+  A lasting backward step delays existing keys by that step, because it [looks like a forward jump of the boot clocks](../cluster-clock.md).
 - **Limit:** After a reboot of all coordinators, only their wall clocks measure the outage.

@@ -262,6 +262,8 @@ void add_server_command(CommandSet& commands) {
                                                {"error", Severity::error}};
   command.add_option("--log-level", options->log_level, "debug, info (default), warning or error")
       ->transform(CLI::CheckedTransformer(levels).description(""))
+      // It runs first. The transformer's own message would end at the zero byte of a value.
+      ->transform(CLI::IsMember(levels).description(""))
       ->type_name("LEVEL");
   command.add_flag("--insecure", options->is_insecure,
                    "Allow a non-loopback address without encryption or authentication");

@@ -119,6 +119,15 @@ def test_range_above_all_positions_is_empty(tenant, start_version, end_suffix):
     assert list(transaction.get_range(CHANGES + b"\xff", CHANGES + end_suffix)) == []
 
 
+def test_copy_follows_the_empty_prefix(shared_cluster, tenant, tenant_name):
+    shared_cluster.run("feed", "create", tenant_name, "everything", "--prefix", "")
+    tenant[b""] = b"1"
+    copy = PrefixCopy(tenant, "everything", b"")
+    tenant[b"\xfe"] = b"2"
+    copy.wait_for_update()
+    assert copy.rows == {b"": b"1", b"\xfe": b"2"}
+
+
 def test_feed_keys_cannot_be_written(tenant, start_version):
     for key in (HEAD, make_begin_key(start_version)):
         transaction = tenant.create_transaction()

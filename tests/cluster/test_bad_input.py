@@ -66,6 +66,7 @@ def test_bad_cluster_file(tmp_path, address, content, expected):
         (["--memory", "1MiB"], "below the minimum"),
         (["--memory", "much"], "--memory"),
         (["--roles", "log,cache"], "cache"),
+        (["--log-level", "INFO"], "INFO not in {debug,error,info,warning}"),
         (["--public-address", "0.0.0.0:4500"], "wildcard"),
         (["--public-address", "localhost"], "has no port"),
     ],

@@ -101,6 +101,12 @@ def test_client_package(small_cluster, tmp_path, suffix):
     assert "packaged" in small_cluster.run("shell", "-e", "get key").stdout
 
 
+def test_package_has_the_changelog_that_the_upgrade_steps_cite(package_root):
+    documents = package_root / "usr/share/doc/cirruskv"
+    assert "(../CHANGELOG.md)" in (documents / "docs/operations.md").read_text()
+    assert "Upgrade step" in (documents / "CHANGELOG.md").read_text()
+
+
 def test_package_runs_the_main_job(package_root, tmp_path):
     cirruskv = package_root / "usr/bin/cirruskv"
     location = ("--directory", tmp_path / "cluster")

@@ -34,9 +34,13 @@ func (c *PrefixCopy) makeChangeKey(position []byte) fdb.Key {
 // ReadPrefix replaces the rows, and continues after the version of that read.
 func (c *PrefixCopy) ReadPrefix() error {
 	_, err := c.database.Transact(func(tr fdb.Transaction) (any, error) {
-		keys, err := fdb.PrefixRange([]byte(c.prefix))
-		if err != nil {
-			return nil, err
+		// PrefixRange refuses the empty prefix.
+		keys := fdb.KeyRange{Begin: fdb.Key(""), End: fdb.Key("\xff")}
+		if c.prefix != "" {
+			var err error
+			if keys, err = fdb.PrefixRange([]byte(c.prefix)); err != nil {
+				return nil, err
+			}
 		}
 		c.Rows = map[string]string{}
 		for _, row := range tr.GetRange(keys, fdb.RangeOptions{}).GetSliceOrPanic() {

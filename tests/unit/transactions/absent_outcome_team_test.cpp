@@ -1,5 +1,7 @@
 // The commits of a tenant on a healthy team finish while the team of their outcome bucket is down.
 
+#include <gtest/gtest-spi.h>
+
 #include "roles/read_version_proxy/logged_outcomes.h"
 #include "unit/transactions/transaction_fixture.h"
 
@@ -29,9 +31,19 @@ class AbsentOutcomeTeam : public TransactionFixture {
     writer_->reset();
     writer_->apply_atomic(MutationType::append_if_fits, "log", "x");
     writer_->apply_atomic(MutationType::set_versionstamped_value, "stamp", Bytes(14, '\0'));
-    for (const TeamMember& member : metadata.find_team(bucket_team)->members) {
-      cluster_.get_process(member.node.address).lose_power();
+    stopped_members_ = stop_bucket_team();
+  }
+
+  ProcessList stop_bucket_team() {
+    const Metadata metadata = *cluster_.inspect_with_metadata().metadata;
+    const Bytes key = make_absolute_key(get_outcome_bucket(0), "");
+    ProcessList nodes;
+    for (const TeamMember& member :
+         metadata.find_team(metadata.get_shards().find(key).value.owner)->members) {
+      nodes.push_back(&cluster_.get_process(member.node.address));
+      nodes.back()->lose_power();
     }
+    return nodes;
   }
 
   void expect_one_application(const Future<Status>& commit, Duration timeout) {
@@ -45,6 +57,7 @@ class AbsentOutcomeTeam : public TransactionFixture {
 
   Process& proxy_ = cluster_.find_role(RoleKind::commit_proxy);
   std::optional<Transaction> writer_;
+  ProcessList stopped_members_;
 };
 
 TEST_F(AbsentOutcomeTeam, AppliedCommitIsFoundAfterARecovery) {
@@ -81,6 +94,34 @@ TEST_F(AbsentOutcomeTeam, LookupLongAfterTheCommitFindsIt) {
   world_.run_for(120s);
   cluster_.get_client().resume();
   expect_one_application(commit, 3s);
+}
+
+using AbsentOutcomeTeamKnownIssue = AbsentOutcomeTeam;
+
+// The team loses a member without a spare, so its shards move to another team, which then fails.
+TEST_F(AbsentOutcomeTeamKnownIssue, LookupWaitsIfTheBucketHasMovedSinceTheCommit) {
+  for (Process* node : stopped_members_) node->restart();
+  ASSERT_EQ(get_outcome_name(cluster_.wait_until_fully_replicated()), "ok");
+  Process& client = world_.add_process("writer");
+  Transaction transaction(cluster_.open_database(client));
+  transaction.set("key", "first");
+  ASSERT_EQ(wait_for_outcome(world_.start(client, transaction.commit())), "ok");
+  transaction.reset();
+  transaction.set("key", "second");
+  Process& proxy = cluster_.find_role(RoleKind::commit_proxy);
+  network_.partition_one_way({&proxy}, {&client});
+  const Future<Status> commit = world_.start(client, transaction.commit());
+  world_.run_for(50ms);
+  client.pause();
+  proxy.crash();
+  stopped_members_.front()->crash();
+  world_.run_for(120s);
+  const ProcessList new_members = stop_bucket_team();
+  ASSERT_EQ(std::ranges::count(new_members, stopped_members_.back()), 0);
+  client.resume();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wait_for_outcome(commit, 20s), "ok"), "pending");
+  for (Process* node : new_members) node->restart();
+  EXPECT_EQ(wait_for_outcome(commit), "ok");
 }
 
 // The stream lacks the records from before the control, so an absence would prove nothing.
