@@ -11,3 +11,5 @@
 - **Remaining:** commits near both limits of a transaction, with 399,000 clears, 8.4 MB of bounds and no conflict ranges, still peaked at 265 and 289 MiB
   (`tests/known_issues/scripts/many_clears_exceed_memory.py`). The row table counts 187 MiB for one such version, with two rows, a revision and two changes for each clear.
   A remedy needs a form of range clear without rows at its bounds.
+- **Failed try:** in a run that peaked at 294 MiB, the resident size rose by 45 MiB within 0.7 s, probably as a batch listed its ranges. With one exactly sized list in the native engine instead of two growing ones,
+  six runs still peaked at 278 to 281 MiB, so that change was dropped.
