@@ -32,3 +32,11 @@ All three run on simulated time with fixed seeds, so only a change of the code c
 | Seeded bug | Cause | Repair |
 |---|---|---|
 | `backup_keeps_both_copies_of_a_moving_shard` | No shard of the test's tenant moved any more. | The tenant is larger, and the test waits for such a move and checks only those. |
+| `skipped_member_keeps_its_retention_version` | Probably because the test's drained member is now released before the move ends. | It names another existing test, which fails. |
+| `log_read_ignores_version_chain` | A later check of the frame's last version also refused the test's frame. | A new test has a frame with earlier versions. |
+| `log_scan_ends_at_damage` | A restart now scans the tail first, and the damage lay before it. | A new test damages the last segment. |
+| `listing_precedes_the_view_of_a_proxy` | The planning outlasts the test's delay of the view. | A new test calls the comparison directly. No test shows that the controller awaits it. |
+| `expiry_follows_the_fastest_clock` | The boot clocks now bound the time too. | It names the existing test of the median. |
+| `expiry_has_a_fixed_pace` | Three members together exceed the test's load at their minimum pace. | The load is 2.5 times as high. |
+| `feed_rows_are_writable` | The admission also refuses those keys, except during a restore. | A new test calls the validation directly. |
+| `metadata_follower_waits_for_dead_logs` | A new follower now starts at a recent snapshot. | A new test makes it begin with the deltas. |

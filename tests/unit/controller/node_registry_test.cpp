@@ -1,3 +1,4 @@
+#include "roles/controller/suspension_reconciler.h"
 #include "unit/controller/registry_fixture.h"
 
 namespace cirrus::controller {
@@ -16,6 +17,20 @@ TEST_F(NodeRegistryTest, DisconnectionCountsAtOnceAndSilenceAfterTheTimeout) {
   EXPECT_FALSE(registry.is_alive(1));
   EXPECT_FALSE(registry.is_alive(2));
   EXPECT_TRUE(registry.is_alive(3));
+}
+
+TEST_F(NodeRegistryTest, CommitProxyLacksAViewUntilItsNodeReportsIt) {
+  add_nodes(2);
+  ClusterView view;
+  view.id = {1, 2};
+  view.transaction_roles.commit_proxies = {{reports[1].node}, {reports[2].node}};
+  reports[1].view_id = view.id;
+  reports[2].view_id = {1, 1};
+  run_for(100ms);
+  EXPECT_EQ(find_proxy_without_view(view, registry), reports[2].node.address);
+  reports[2].view_id = view.id;
+  run_for(100ms);
+  EXPECT_EQ(find_proxy_without_view(view, registry), std::nullopt);
 }
 
 TEST_F(NodeRegistryTest, OwnPauseIsNotSilence) {

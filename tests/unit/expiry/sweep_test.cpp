@@ -133,13 +133,14 @@ TEST_F(SweepOfOneTeam, ABacklogDelaysNoLaterKeyOfItsTenant) {
   EXPECT_GT(count_rows(), 50'000);
 }
 
+// 125,000 sets a second are twice what the three members clear together at their minimum pace.
 TEST_F(SweepOfOneTeam, ThePaceKeepsUpWithASteadyLoad) {
   for (size_t batch = 0; batch < 150; ++batch) {
     const Duration start_time = world_.get_time();
     commit_writes([&](Transaction& transaction) {
       transaction.set_time_to_live(100ms);
-      for (size_t index = 0; index < 1000; ++index) {
-        transaction.set(fmt::format("row/{:03}/{:03}", batch, index), "");
+      for (size_t index = 0; index < 2500; ++index) {
+        transaction.set(fmt::format("row/{:03}/{:04}", batch, index), "");
       }
     });
     run_until_time(std::max(start_time + 20ms, world_.get_time()));

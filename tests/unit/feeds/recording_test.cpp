@@ -1,6 +1,7 @@
 // A feed has every committed change of its prefix, once and in order, and no other.
 
 #include "protocol/proxy_messages.h"
+#include "roles/commit_proxy/transaction.h"
 #include "unit/feeds/feed_fixture.h"
 
 namespace cirrus::simulator {
@@ -141,6 +142,20 @@ TEST_F(FeedRecording, TheLargestTransactionFitsWithTwoFeedsButNotWithFour) {
   EXPECT_EQ(commit_largest(), "transaction_too_large");
   EXPECT_EQ(read_from("").size(), 99);
   EXPECT_EQ(read_from("", "third"), Lines());
+}
+
+// The admission permits other keys from \xff on if the tenant is being restored.
+TEST(FeedRows, AreRefusedBeforeTheTenantIsKnown) {
+  const auto validate = [](const MutationView& mutation) {
+    CommitRequest request;
+    request.mutations.push_back(mutation);
+    return get_outcome_name(commit_proxy::validate_request(request, rpc::Principal()));
+  };
+  const FeedKeys keys("config");
+  EXPECT_EQ(validate({MutationType::set, keys.get_head_key(), "forged"}),
+            "key_outside_legal_range");
+  EXPECT_EQ(validate({MutationType::clear_range, "", kRelativeKeyEnd}), "key_outside_legal_range");
+  EXPECT_EQ(validate({MutationType::clear_range, "", kServerKeyBegin}), "ok");
 }
 
 TEST_F(FeedRecording, ClientsCannotWriteOrSeeTheRows) {

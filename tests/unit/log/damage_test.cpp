@@ -107,6 +107,21 @@ TEST_F(LogDamage, EveryBitOfAFrameHeaderIsVerified) {
   }
 }
 
+// The frame does not exceed the versions of its segment, so only its predecessor reveals it.
+TEST_F(LogDamage, ReadRejectsAValidFrameWithEarlierVersions) {
+  options_.cache_bytes = 0;
+  start_first_generation();
+  const Version begin_version = last_version_;
+  commit_records(20);
+  SimulatedFileSystem file_system(nodes_[0].process.get_device());
+  log_role::FrameBuilder builder;
+  builder.add_record({begin_version, begin_version + 1, 0, {}});
+  const uint64_t offset = 2 * options_.block_bytes;
+  const uint64_t segment_key = get_directory(file_system).get_segment_key(1);
+  get_segment(1).write(offset, builder.encode(segment_key, offset, options_.block_bytes).bytes);
+  EXPECT_TRUE(read_stream(begin_version).has_error(ErrorCode::data_corrupt));
+}
+
 TEST_F(LogDamage, TailCopyRejectsAValidFrameOutsideTheVersionChain) {
   options_.cache_bytes = 0;
   start_first_generation();
@@ -367,6 +382,20 @@ TEST_F(LogDamage, FrameOfAFailedSyncIsNotReportedAsDurable) {
 
   nodes_[0].restart();
   EXPECT_EQ(fence_log(get_replica(0))->durable_version, durable_version);
+}
+
+TEST_F(LogDamage, LostCommitsAfterDamageInTheLastSegmentAreQuarantined) {
+  start_first_generation();
+  const std::string path = commit_into_new_segment();
+  commit_records(5);
+  const Version fork_version = last_version_;
+  commit_records(5);
+  get_image().find(path)->content.flip_bit(2 * options_.block_bytes, 0);
+  ASSERT_TRUE(is_damaged_after_restart());
+  view_.state.history.timelines = {{last_version_ + kRecoveryJump, fork_version}};
+  retire_generation();
+  world_.run_for(1s);
+  EXPECT_FALSE(nodes_[0].list_files("quarantine-").empty());
 }
 
 TEST_F(LogDamage, LostCommitsAfterTheDamageAreQuarantined) {

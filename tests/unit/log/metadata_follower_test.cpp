@@ -131,6 +131,19 @@ TEST_F(MetadataFollowing, StopsAtUndecodableEntriesAndResumesAtTheNextSnapshot) 
 }
 
 // A commit proxy waits for its node's metadata, and a generation ends after 2 s without a commit.
+// The search for a recent snapshot ends at the known version, so the follower begins with deltas.
+TEST_F(MetadataFollowing, PassesTrimmedDeltasWithinTheCommitStallTimeoutWhileTwoLogsAreSilent) {
+  options_.cache_bytes = 0;
+  start_first_generation();
+  commit_records(100);
+  const Version snapshot_version = commit_tenant("first", true);
+  trim_logs(snapshot_version - 1);
+  for (const size_t index : {0, 1}) nodes_[index].process.lose_power();
+  const Version known_version = get_generation().begin_version;
+  expect_current_metadata(driver_.emplace<MetadataFollower>(transport_, views_, known_version),
+                          snapshot_version);
+}
+
 TEST_F(MetadataFollowing, BootstrapsWithinTheCommitStallTimeoutWhileTwoLogsAreSilent) {
   options_.cache_bytes = 0;
   start_first_generation();
