@@ -11,6 +11,6 @@
 ## It was no regression
 
 The script's pause did not repeat in two runs of the unfixed code: it needs a compaction of the last level during the conversion, and the script writes nothing then. That this defect caused that one pause is therefore an inference.
-The other failure is the script's limit of 90 s. With 400 s, and side by side on four cores of a machine with a load average above 100, 1ec541d2 converted in 197 s and 69157a11 in 201 s. Both ended at 1,319 MiB without a pause.
+The other failure is the script's limit of 90 s. With 400 s, and side by side on four cores of a machine with a load average above 100, 1ec541d2 converted in 197 s and 69157a11 in 201 s. Both ended at 1,319 MiB without a pause. With the fix, a later run alone took 165 s.
 
 Overwrites still take space in the upper levels of both engines, so a conversion with little room above its documented need can wait for space.
