@@ -282,8 +282,13 @@ Task<Result<Bytes>> Repository::read_object(std::string name, uint64_t offset, s
   constexpr Duration kRetryDelay = 100ms;
   for (int attempt = 1;; ++attempt, co_await sleep_for(kRetryDelay)) {
     Result<Bytes> content = co_await store_->read_object(name, offset, size);
-    if (!content.has_error(ErrorCode::io_error)) co_return content;
+    const bool is_missing = content.has_error(ErrorCode::file_not_found);
+    if (!is_missing && !content.has_error(ErrorCode::io_error)) co_return content;
     const Status identity = co_await check_identity();
+    // Every object is missing below a lost mount.
+    if (is_missing && identity.has_error(ErrorCode::backup_not_found))
+      co_return identity.get_error();
+    if (is_missing) co_return content;
     if (!identity.is_ok()) co_return content;
     if (attempt == kMaxAttemptCount) {
       co_return Error{ErrorCode::data_corrupt, content.get_error().message};

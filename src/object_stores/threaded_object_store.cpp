@@ -1,5 +1,9 @@
 #include "object_stores/threaded_object_store.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <list>
+
 #include "base/random.h"
 #include "object_stores/job_queue.h"
 #include "object_stores/object_directory.h"
@@ -11,6 +15,23 @@ namespace cirrus {
 namespace {
 
 constexpr size_t kMaxUrlBytes = 2048;
+
+// Shared with the thread that runs the operation.
+struct OperationState {
+  std::atomic<bool> has_started = false;
+  ProgressCounter progress = 0;
+};
+
+struct StoreOperations {
+  uint64_t compute_progress() const {
+    uint64_t progress = finished_progress;
+    for (const std::shared_ptr<OperationState>& state : pending) progress += state->progress;
+    return progress;
+  }
+
+  std::list<std::shared_ptr<OperationState>> pending;
+  uint64_t finished_progress = 0;
+};
 
 class ThreadedObjectStore final : public ObjectStore {
  public:
@@ -59,20 +80,30 @@ class ThreadedObjectStore final : public ObjectStore {
   Task<Value> run_operation(
       std::function<Value(const BlockingObjectStore&, ProgressCounter&)> operation) {
     const Future<Value> result;
-    const auto progress = std::make_shared<ProgressCounter>();
+    const auto state = std::make_shared<OperationState>();
     const auto job = std::make_shared<JobQueue::Job>(
-        [operation = std::move(operation), store = store_, mailbox = mailbox_, result, progress] {
-          mailbox->post([result, value = operation(*store, *progress)]() mutable {
+        [operation = std::move(operation), store = store_, mailbox = mailbox_, result, state] {
+          state->has_started = true;
+          mailbox->post([result, value = operation(*store, state->progress)]() mutable {
             result.set_value(std::move(value));
           });
         });
     CIRRUS_CO_RETURN_IF_ERROR(queue_->submit_job(job));
-    uint64_t previous_progress = 0;
-    while (true) {
+    const bool may_queue = operations_->pending.size() >= store_->get_max_thread_count();
+    const auto position = operations_->pending.insert(operations_->pending.end(), state);
+    const absl::Cleanup remove_operation = [operations = operations_, position] {
+      operations->finished_progress += (*position)->progress;
+      operations->pending.erase(position);
+    };
+    // The wait for a thread is no timeout while the transfers that occupy the threads advance.
+    for (bool has_advanced = true; has_advanced;) {
+      const uint64_t own_progress = state->progress;
+      const uint64_t total_progress = operations_->compute_progress();
+      const bool was_queued = may_queue && !state->has_started;
       const bool is_complete = co_await result.wait(kObjectOperationTimeout);
       if (is_complete) co_return std::move(result.get_value());
-      if (*progress == previous_progress) break;
-      previous_progress = *progress;
+      has_advanced = state->progress != own_progress ||
+                     (was_queued && operations_->compute_progress() != total_progress);
     }
     co_return make_error(ErrorCode::timed_out, "{} has not answered within {} s", url_,
                          to_seconds(kObjectOperationTimeout));
@@ -82,6 +113,8 @@ class ThreadedObjectStore final : public ObjectStore {
   std::shared_ptr<BlockingObjectStore> store_;
   std::shared_ptr<Mailbox> mailbox_;
   Random random_;
+  // A cancelled operation may end after the store.
+  std::shared_ptr<StoreOperations> operations_ = std::make_shared<StoreOperations>();
   std::shared_ptr<JobQueue> queue_ = JobQueue::open_queue(url_, store_->get_max_thread_count());
 };
 

@@ -11,6 +11,13 @@ namespace {
 
 constexpr size_t kConcurrentTransactionCount = 1024;
 
+// A mount may return, and an access key may be renewed.
+bool may_be_temporary(const Error& error) {
+  using enum ErrorCode;
+  return error.get_class() != ErrorClass::permanent || error.code == io_error ||
+         error.code == backup_not_found;
+}
+
 class StagingJob {
  public:
   StagingJob(Database& database, LeaseHolder& lease, TenantSource source, RestoreOptions options,
@@ -43,10 +50,11 @@ class StagingJob {
     lease_.end_renewals();
     if (status.is_ok()) co_return status;
 
-    if (is_resumable() && status.get_error().get_class() != ErrorClass::permanent) {
-      co_return make_error(
-          status.get_error().code, "{}; repeat the command within {} s to continue",
-          status.get_error().message, to_seconds(RenewRestoreRequest::kLeaseDuration));
+    if (is_resumable() && may_be_temporary(status.get_error())) {
+      co_return make_error(status.get_error().code,
+                           "{}; once that is resolved, repeat the command within {} s to continue",
+                           status.get_error().message,
+                           to_seconds(RenewRestoreRequest::kLeaseDuration));
     }
     // Another command may be about to publish the tenants. If none is, their lease expires.
     if (is_resumable() && status.has_error(ErrorCode::tenant_not_found)) co_return status;

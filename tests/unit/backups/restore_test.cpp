@@ -144,6 +144,29 @@ TEST_F(Restore, ACommandKeepsTheTenantsThatAnotherIsAboutToPublish) {
   EXPECT_NE(get_metadata().find_tenant(id), nullptr);
 }
 
+TEST_F(Restore, ItsRowsSurviveALostMount) {
+  // The pass then has more objects than a restore reads ahead.
+  options.roles.backup->page_bytes = 64;
+  options.roles.backup->object_bytes = 64;
+  start_cluster();
+  start_backup();
+  Process& process = cluster->get_world().add_process("restorer");
+  const Version version = wait_for_current_window().latest_version;
+  const Future<Status> result = start_paused_restore(process, version);
+  get_store().get_faults().is_unmounted = true;
+  process.resume();
+  ASSERT_TRUE(cluster->get_world().run_until([&] { return result.is_ready(); }));
+  ASSERT_FALSE(result.get_value().is_ok());
+  get_store().get_faults() = {};
+
+  RestoreProgress repeated;
+  ASSERT_EQ(describe(cluster->run(restore_tenants(
+                get_database(), {store, "shop", "copy", {version}, {256, 1, 4096}}, repeated))),
+            "ok");
+  EXPECT_GT(repeated.skipped_bytes, 0);
+  EXPECT_EQ(describe(cluster->run(tenant->compare_copy(get_database(), "copy", version))), "ok");
+}
+
 TEST_F(Restore, ItOutlastsAnOutageOfTheStore) {
   // The pass then has more objects than a restore reads ahead.
   options.roles.backup->page_bytes = 64;
