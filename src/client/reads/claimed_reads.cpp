@@ -200,13 +200,16 @@ Task<Status> claim_or_wait(Attempt& attempt, KeyRange& unscanned, RangeOptions l
 
 // Invariant: up to its last row, or in all of `range` without has_more, a result lacks only the
 // stored rows that the node has reported as claimed by others or as removed.
+//
+// `has_queue_claims` tells that an earlier read has claimed rows of the queue, such as the previous
+// page of this one. The result may then be empty although others hold rows.
 Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
-                                              RangeOptions options, const WriteSnapshot& writes) {
+                                              RangeOptions options, const WriteSnapshot& writes,
+                                              bool has_queue_claims) {
   if (range.end > kServerKeyBegin) range.end = kServerKeyBegin;
   if (range.is_empty()) co_return RangeResult{};
   attempt.require_read_version();
   const Claims& claims = attempt.get_claims();
-  const bool has_claims_in_range = claims.has_key_in_range(range);
   const bool has_own_writes = writes != nullptr && writes->intersects(range.begin, range.end);
   // An attempt with claims has work to do, and delays other consumers while it waits.
   const bool should_wait = claims.get_keys().empty() && !has_own_writes;
@@ -261,9 +264,27 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
   Result<KeyValueList> rows = co_await std::move(read);
   CIRRUS_CO_RETURN_IF_ERROR(rows);
   if (!rows->empty()) co_return RangeResult{*std::move(rows), has_more};
-  if (has_claims_in_range && !has_more && keys.empty() &&
+  if (has_queue_claims && claim.is_ok() && !scanned.is_empty() &&
       !(has_own_writes && writes->may_add_row(range.begin, range.end))) {
-    co_return RangeResult{};
+    if (!has_more) co_return RangeResult{};
+    // The claimed rows are newer than the read version, or cleared. The search continues at the
+    // next row of that version, because further new rows would be claimed in vain.
+    const bool is_full = options.row_limit != 0 && keys.size() == options.row_limit;
+    if (options.is_reverse) {
+      range.end = is_full ? keys.back() : scanned.begin;
+    } else {
+      range.begin = is_full ? get_key_after(keys.back()) : scanned.end;
+    }
+    const RangeOptions first_row{1, 0, options.is_reverse, Isolation::snapshot};
+    const Result<RangeResult> next = co_await read_range(attempt, range, first_row, writes);
+    if (!next.is_ok() || next->rows.empty()) co_return next;
+    const BytesView key = next->rows.begin()->key;
+    if (options.is_reverse) {
+      range.end = get_key_after(key);
+    } else {
+      range.begin = key;
+    }
+    co_return co_await claim_and_read_rows(attempt, std::move(range), options, writes, true);
   }
 
   // Only a read at the read version can show that the range is empty. It also reports any error.
@@ -279,7 +300,8 @@ Task<Result<RangeResult>> read_unclaimed_range(Attempt& attempt, KeySelector beg
   KeyRange range{get_base_key(begin, readable_end), get_base_key(end, readable_end)};
   Task<Result<RangeResult>> read =
       attempt.get_claims().admit_range(range) && begin.offset == 1 && end.offset == 1
-          ? claim_and_read_rows(attempt, std::move(range), options, writes)
+          ? claim_and_read_rows(attempt, std::move(range), options, writes,
+                                attempt.get_claims().has_key_in_queue())
           : read_selected_range(attempt, begin, end, options, writes);
   Result<RangeResult> result = co_await read;
   CIRRUS_CO_RETURN_IF_ERROR(result);

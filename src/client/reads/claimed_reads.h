@@ -13,7 +13,7 @@ inline bool is_claiming_read(const Attempt& attempt, const RangeOptions& options
 // Claims::admit_range() permits that.
 //
 // Each returned row exists at the read version and gets a read conflict range, whatever the claims
-// say. An attempt without claims in the range gets an empty result only if the range is empty at
+// say. An attempt without claims in the queue gets an empty result only if the range is empty at
 // that version.
 Task<Result<RangeResult>> read_unclaimed_range(Attempt& attempt, KeySelector begin, KeySelector end,
                                                RangeOptions options, WriteSnapshot writes);

@@ -20,9 +20,11 @@ class Claims {
   void notify_read_version_request() { read_version_requested_.notify_all(); }
 
   const std::set<Bytes>& get_keys() const { return keys_; }
-  bool has_key_in_range(const KeyRange& range) const {
-    const auto key = keys_.lower_bound(range.begin);
-    return key != keys_.end() && *key < range.end;
+  // Requires: admit_range() has succeeded.
+  bool has_key_in_queue() const {
+    CIRRUS_ASSERT(queue_range_.has_value());
+    const auto key = keys_.lower_bound(queue_range_->begin);
+    return key != keys_.end() && *key < queue_range_->end;
   }
 
   // Returns whether a read of `range` may skip rows. Only the first range since

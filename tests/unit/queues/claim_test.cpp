@@ -171,6 +171,24 @@ TEST_F(Claims, AnAttemptsOwnClearsAndClaimsHideNoRow) {
   EXPECT_EQ(read(transaction_, 0), "abcde");
 }
 
+// The bindings request a further page as the part of the range after its last row.
+TEST_F(Claims, AFurtherPageHasNoRowOfAnotherAttempt) {
+  push_items("bdfh");
+  const auto read_page = [&](KeyRange range, bool is_reverse) {
+    const Result<RangeResult> page = cluster_.run(
+        transaction_.get_range(std::move(range), {1, 100, is_reverse, Isolation::snapshot}));
+    return page->rows.empty() ? Bytes() : Bytes(page->rows.begin()->key);
+  };
+  ASSERT_EQ(read(transaction_), "b");
+  ASSERT_EQ(read(other_), "d");
+  EXPECT_EQ(read_page({"q/c", "q/e"}, false), "");
+  // These rows are newer than the read version.
+  push_items("cegz");
+  EXPECT_EQ(read_page({"q/c", "q0"}, false), "q/f");
+  EXPECT_EQ(read_page({"q/g", "q0"}, true), "q/h");
+  EXPECT_EQ(read_page({"q/c", "q/f"}, true), "");
+}
+
 TEST_F(Claims, ALapsedClaimOfAClearedRowDoesNotEndTheQueue) {
   push_items("ab");
   EXPECT_EQ(read(transaction_), "a");
