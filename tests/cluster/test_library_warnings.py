@@ -78,3 +78,35 @@ def test_warning_does_not_enter_a_file_that_reuses_the_descriptor(start_applicat
     with start_application(statements) as application:
         assert application.wait() == 0
     assert (tmp_path / "data").read_bytes() == b""
+
+
+OPEN_WITHOUT_CREDENTIAL = """
+import fcntl, os, signal
+import fdb
+signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+fdb.api_version(730)
+{statements}
+try:
+    fdb.open()
+except fdb.FDBError:
+    os._exit(0)
+os._exit(1)
+"""
+
+
+@pytest.mark.parametrize("is_full", [False, True], ids=["closed", "full"])
+def test_credential_error_to_an_unusable_pipe_fails_only_the_open(tmp_path, is_full):
+    (tmp_path / "cluster").write_text(f"unused@127.0.0.1:{find_free_ports(1)}\n")
+    environment = os.environ | {
+        "FDB_CLUSTER_FILE": str(tmp_path / "cluster"),
+        "CIRRUSKV_CREDENTIAL": str(tmp_path / "missing.pem"),
+        "LD_LIBRARY_PATH": str(BUILD_DIRECTORY / "lib"),
+    }
+    fill_pipe = "os.write(2, bytes(fcntl.fcntl(2, fcntl.F_GETPIPE_SZ)))"
+    program = OPEN_WITHOUT_CREDENTIAL.format(statements=fill_pipe if is_full else "")
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb") as reader, open(write_descriptor, "wb") as writer:
+        if not is_full:
+            reader.close()
+        command = [sys.executable, "-c", program]
+        subprocess.run(command, env=environment, stderr=writer, timeout=60, check=True)

@@ -8,6 +8,7 @@
 
 #include "base/serialization.h"
 #include "client/tenant_variable.h"
+#include "runtime/real/standard_error.h"
 
 namespace cirrus::c_api {
 namespace {
@@ -120,7 +121,11 @@ Status NetworkSettings::apply_to(DatabaseOptions& options) const {
     options.transport.tls = *tls;
   } else {
     // The C API returns only the number of the error.
-    std::fputs(fmt::format("libfdb_c.so: {}\n", tls.get_error().message).c_str(), stderr);
+    // Never destroyed, because its thread may be blocked.
+    static StandardErrorWriter& writer = *new StandardErrorWriter;
+    if (writer.enqueue_line(fmt::format("libfdb_c.so: {}\n", tls.get_error().message))) {
+      flush_standard_error();
+    }
   }
   return tls.to_status();
 }
