@@ -10,7 +10,4 @@
 - **Test:** `QuotaScenario.ManyConcurrentTransactionsFinishAtTheReadQuota`. On real processes, 123 of 150 finish.
 - **Cost:** A new attempt of a tenant that exceeds its quota can wait for about 5 s, instead of failing at once with
   `tenant_throttled`.
-- **Open:** Each client has its own queue, so 60 single-threaded processes that each need 0.5 s of the quota still finish nothing
-  (`tests/known_issues/scripts/many_processes_share_read_quota.py`). That needs a priority at the storage nodes, and none has been tried. By
-  reasoning, a preference for the oldest read version serves each attempt only just before it expires. The number of served reads would be a
-  better priority, but the request does not carry it.
+- Each client has its own queue. [Separate processes](bug-many-processes-share-read-quota.md) take turns at the storage nodes.

@@ -143,9 +143,30 @@ Task<> Attempt::wait_for_quota(uint32_t refusal_count,
   }
 }
 
+void Attempt::inherit_quota_state(const Attempt& previous, ErrorCode code) {
+  is_retry_ = true;
+  has_expired_at_quota_ =
+      previous.has_expired_at_quota_ ||
+      (code == ErrorCode::transaction_too_old && previous.quota_ticket_.has_value());
+}
+
+// The attempt with the most served reads goes first, so that little of the quota is wasted. The
+// clients that have finished would then keep the quota, because their next attempts start unranked.
+// Every fourth of those therefore yields to all other ranks.
+uint32_t Attempt::get_quota_rank() const {
+  constexpr uint32_t kYieldInterval = 4;
+  if (!has_expired_at_quota_) {
+    if (!quota_ticket_.has_value() || context_.runtime.get_time() < quota_ticket_->rank_time) {
+      return 0;
+    }
+    if (quota_ticket_->sequence_number % kYieldInterval == 0) return 1;
+  }
+  return 2 + served_request_count_;
+}
+
 bool Attempt::should_speculate() {
   if (tenant_ == nullptr || read_version_.has_value()) return false;
-  if (!context_.options.are_first_reads_speculative) return false;
+  if (!context_.options.are_first_reads_speculative || has_expired_at_quota_) return false;
   // The keys of a conflict have just been written, so their reads count as misses. Only an
   // early conflict tells the version at which to read them.
   if (follows_conflict_) {

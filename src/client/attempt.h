@@ -160,6 +160,16 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
            !requested_version_.has_value() && !is_version_set_;
   }
 
+  // A transaction's first point read need not wait for that backlog, because it may be its only
+  // read. Returns whether it goes ahead; the attempt then cannot join the backlog.
+  bool try_pass_quota_backlog() {
+    has_passed_quota_backlog_ = !is_retry_;
+    return has_passed_quota_backlog_;
+  }
+
+  // Keeps what `previous`, which has failed with `code`, has learned about the read quota.
+  void inherit_quota_state(const Attempt& previous, ErrorCode code);
+
   // Whether a read that starts now should run without waiting for the read version.
   bool should_speculate();
   // Requests the read version, and the last write of `range` unless that exceeds a limit.
@@ -216,6 +226,7 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   Version get_known_committed_version() const {
     return is_version_set_ ? 0 : read_version_.value_or(0);
   }
+  uint32_t get_quota_rank() const;
   void request_read_version();
   Suspension pause_after_refusal();
   Task<> wait_for_quota(uint32_t refusal_count, std::optional<QuotaQueue::QueuedRead>& queued_read);
@@ -234,6 +245,9 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   bool can_read_system_keys_ = false;
   bool is_skipping_claimed_ = false;
   bool is_commit_started_ = false;
+  bool has_passed_quota_backlog_ = false;
+  bool is_retry_ = false;
+  bool has_expired_at_quota_ = false;  // Whether any earlier attempt of the transaction has.
   uint32_t running_read_count_ = 0;
   std::optional<RequestPacer::ActiveTransaction> reading_;  // While a read runs.
   uint32_t admission_guard_count_ = 0;
@@ -270,6 +284,7 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
   for (uint32_t refusal_count = 0;; ++refusal_count) {
     while (pending_request_count_ >= request_window_) co_await progressed_.wait();
     const uint64_t initial_served_count = served_request_count_;
+    if constexpr (requires { request.context; }) request.context.quota_rank = get_quota_rank();
     ++pending_request_count_;
     absl::Cleanup end_request = [this] {
       if (--pending_request_count_ == 0) progressed_.notify_all();
@@ -284,6 +299,12 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
     const bool is_throttled = reply.has_error(ErrorCode::tenant_throttled);
     if ((is_refused || is_throttled) && pending_request_count_ > 0) co_await progressed_.wait();
     if (is_throttled && served_request_count_ > 0) {
+      if (has_passed_quota_backlog_ && tenant_->quota_queue.has_backlog()) {
+        // The retry starts with a new read version once the earlier attempts have finished.
+        co_await tenant_->quota_queue.wait_for_backlog();
+        co_return reply;
+      }
+      has_passed_quota_backlog_ = false;
       co_await wait_for_quota(refusal_count, queued_read);
       continue;
     }

@@ -551,6 +551,7 @@ Task<Status> Transaction::on_error(Error error) {
   ++retry_count_;
   if (error.code == ErrorCode::not_committed) ++identity_.conflict_count;
   attempt_ = make_attempt();
+  attempt_->inherit_quota_state(*attempt, error.code);
   co_return Status();
 }
 

@@ -26,8 +26,12 @@ struct ReadContext {
   bool is_internal = false;
   // Another replica may still answer the read, so a node with a queue refuses it.
   bool is_hedge = false;
+  // If not 0, the read leaves its tenant's quota to waiting reads with a higher value. An attempt
+  // that risks expiring at the quota sends a value that grows with its served reads.
+  uint32_t quota_rank = 0;
   CIRRUS_FIELDS((1, tenant), (2, version), (3, is_known_committed), (4, max_version),
-                (5, tolerated_delay_microseconds), (6, is_internal), (7, is_hedge));
+                (5, tolerated_delay_microseconds), (6, is_internal), (7, is_hedge),
+                (8, quota_rank));
 };
 
 struct GetValueReply {

@@ -124,7 +124,10 @@ Task<Result<typename Request::Reply>> read_before_version(Attempt& attempt, Shar
   if (attempt.get_tenant() == nullptr) static_cast<void>(co_await attempt.bind_tenant());
   ReplicaSet* replicas = nullptr;
   if (TenantShards* tenant = attempt.get_tenant().get()) {
-    if (attempt.must_wait_for_quota_backlog()) co_await tenant->quota_queue.wait_for_backlog();
+    if (attempt.must_wait_for_quota_backlog() &&
+        !(std::is_same_v<Request, GetValueRequest> && attempt.try_pass_quota_backlog())) {
+      co_await tenant->quota_queue.wait_for_backlog();
+    }
     replicas = StorageReader::find_replicas(*tenant, target);
     if (replicas == nullptr) {
       // The read repeats a location request that has failed, and reports its error.

@@ -4,6 +4,7 @@ namespace cirrus::client {
 namespace {
 
 constexpr Duration kUnqueuedDuration = 250ms;
+constexpr Duration kUnrankedDuration = 2500ms;
 constexpr Duration kReadVersionLifetime = 5s;
 // For queued reads whose shard has become unavailable. Any other backlog ends with its read
 // versions, and attempts that started before then would prolong it.
@@ -24,7 +25,8 @@ QuotaQueue::QueuedRead::~QueuedRead() {
 }
 
 QuotaQueue::Ticket QuotaQueue::issue_ticket(Instant now) {
-  return {++last_sequence_number_, now + kUnqueuedDuration, now + kReadVersionLifetime};
+  return {++last_sequence_number_, now + kUnqueuedDuration, now + kUnrankedDuration,
+          now + kReadVersionLifetime};
 }
 
 Suspension QuotaQueue::wait_for_backlog() { return backlog_ended_.wait(kBacklogTimeout); }

@@ -17,11 +17,13 @@ class QuotaQueue {
   using Entries = std::map<uint64_t, Entry>;  // By Ticket::sequence_number.
 
  public:
-  // An attempt gets one at its first throttled read. Its reads are queued from `queue_time` on. At
-  // `expiry_time` its read version has expired, and they are resent so that they fail.
+  // An attempt gets one at its first throttled read. Its reads are queued from `queue_time` on,
+  // and take turns with those of other clients from `rank_time` on. At `expiry_time` its read
+  // version has expired, and they are resent so that they fail.
   struct Ticket {
     uint64_t sequence_number = 0;
     Instant queue_time;
+    Instant rank_time;
     Instant expiry_time;
   };
 

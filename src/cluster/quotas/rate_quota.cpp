@@ -7,6 +7,7 @@ namespace cirrus {
 namespace {
 
 constexpr Duration kBurstDuration = 200ms;
+constexpr double kOverdraftFraction = 0.1;
 
 void set_rate(std::optional<TokenBucket>& bucket, double rate, Instant now) {
   if (rate == 0) {
@@ -68,6 +69,7 @@ void RateQuotaShare::set_allowance(const TenantAllowance& quota, const TenantAll
   }
   if (quota.bytes_per_second != quota_.bytes_per_second) {
     bytes_.reset();
+    overdraft_bytes_.reset();
     unreported_bytes_ = 0;
   }
   // The rate limiter's metadata may have another quota, or none.
@@ -75,16 +77,35 @@ void RateQuotaShare::set_allowance(const TenantAllowance& quota, const TenantAll
     return share_rate == 0 ? quota_rate : std::min(quota_rate, share_rate);
   };
   set_rate(operations_, choose_rate(quota.operations_per_second, share.operations_per_second), now);
-  set_rate(bytes_, choose_rate(quota.bytes_per_second, share.bytes_per_second), now);
+  const double byte_rate = choose_rate(quota.bytes_per_second, share.bytes_per_second);
+  set_rate(bytes_, byte_rate, now);
+  set_rate(overdraft_bytes_, byte_rate * kOverdraftFraction, now);
   quota_ = quota;
   is_repaying_excess_ = share.is_repaying_excess;
 }
 
-bool RateQuotaShare::try_admit(Instant now) {
-  if (get_delay(operations_, now) > 0s || get_delay(bytes_, now) > 0s) {
+// With equal parts of the quota, the attempts of many clients would all expire, so the one that is
+// furthest finishes first. A client resends a refused read within kBurstDuration, and the buckets
+// lose no tokens in that time.
+bool RateQuotaShare::must_yield(uint32_t rank, Instant now) const {
+  return rank != 0 && rank < waiting_rank_ && now < waiting_end_time_;
+}
+
+bool RateQuotaShare::try_admit(Instant now, ReadPriority priority) {
+  if (must_yield(priority.rank, now)) return false;
+  const bool has_byte_debt = get_delay(bytes_, now) > 0s;
+  const bool can_overdraw =
+      priority.is_point_read && is_repaying_scan_ && get_delay(overdraft_bytes_, now) == 0s;
+  if (get_delay(operations_, now) > 0s || (has_byte_debt && !can_overdraw)) {
+    if (priority.rank != 0) {
+      waiting_rank_ = priority.rank;
+      waiting_end_time_ = now + kBurstDuration;
+    }
     requested_bytes_ += last_operation_bytes_;
     return false;
   }
+  is_next_charge_overdraft_ = has_byte_debt;
+  if (!has_byte_debt) is_repaying_scan_ = !priority.is_point_read;
   if (operations_.has_value()) operations_->take_tokens(1, now);
   ++unreported_operation_count_;
   return true;
@@ -95,6 +116,9 @@ void RateQuotaShare::charge_bytes(size_t byte_count, Instant now) {
   requested_bytes_ += byte_count;
   unreported_bytes_ += static_cast<double>(byte_count);
   if (bytes_.has_value()) bytes_->take_tokens(static_cast<double>(byte_count), now);
+  if (std::exchange(is_next_charge_overdraft_, false) && overdraft_bytes_.has_value()) {
+    overdraft_bytes_->take_tokens(static_cast<double>(byte_count), now);
+  }
 }
 
 double RateQuotaShare::take_requested_bytes(Instant now) {

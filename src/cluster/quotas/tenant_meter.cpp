@@ -105,11 +105,14 @@ TenantAllowance TenantMeter::get_quota(TenantId tenant) const {
   return find_rate_quota(context_.metadata.get_metadata(), tenant, kind_);
 }
 
-Status TenantMeter::charge_quota(TenantId tenant, Meter& meter, size_t byte_count) {
+Status TenantMeter::charge_quota(TenantId tenant, Meter& meter, size_t byte_count,
+                                 ReadPriority priority) {
   const Instant now = context_.runtime.get_time();
-  if (!meter.share->try_admit(now)) {
+  if (!meter.share->try_admit(now, priority)) {
     CIRRUS_PROBE("a tenant exceeds its rate quota");
     ++meter.counts.throttled_count;
+    // As demand, it would draw the quota away from the replicas that the higher rank reads.
+    if (meter.share->must_yield(priority.rank, now)) --meter.counts.operation_count;
     const TenantAllowance quota = get_quota(tenant);
     if (!quota.is_limited()) return Error{ErrorCode::tenant_throttled, {}};
     return make_error(ErrorCode::tenant_throttled, "the tenant exceeds its quota of {}",

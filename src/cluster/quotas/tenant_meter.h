@@ -20,11 +20,11 @@ class TenantMeter {
 
   // Counts one attempt. Fails with tenant_throttled if it exceeds the tenant's quota. The size of
   // a read is not known yet, so only a commit passes the bytes of its mutations.
-  Status admit_operation(TenantId tenant, size_t byte_count = 0) {
+  Status admit_operation(TenantId tenant, size_t byte_count = 0, ReadPriority priority = {}) {
     Meter& meter = get_meter(tenant);
     ++meter.counts.operation_count;
     meter.counts.requested_bytes += byte_count;
-    return meter.share == nullptr ? Status() : charge_quota(tenant, meter, byte_count);
+    return meter.share == nullptr ? Status() : charge_quota(tenant, meter, byte_count, priority);
   }
 
   // Fails with server_overloaded if the tenant may be passing its storage quota unnoticed.
@@ -96,7 +96,7 @@ class TenantMeter {
   void set_allowance(TenantId tenant, Meter& meter, const TenantAllowance& share) const;
   TenantAllowance compute_equal_share(const TenantAllowance& quota) const;
   size_t count_serving_roles(TenantId tenant) const;
-  Status charge_quota(TenantId tenant, Meter& meter, size_t byte_count);
+  Status charge_quota(TenantId tenant, Meter& meter, size_t byte_count, ReadPriority priority);
   TenantAllowance get_quota(TenantId tenant) const;
   Task<> report_usage();
   void report_writes();

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "cluster/status/cluster_status.h"
 #include "roles/distributor/distributor.h"
 #include "runtime/disk_space.h"
@@ -346,10 +348,11 @@ TEST_F(QuotaScenario, TransactionMayReadMoreThanTheBurstOfItsQuota) {
   EXPECT_EQ(describe(cluster->run(std::move(task), 5s)), "ok");
 }
 
-Task<> repeat_read_transactions(Database& database, int& finished_count) {
+Task<> repeat_read_transactions(Database& database, int& finished_count,
+                                Task<Status> (*read_rows)(Transaction&) = read_row_twenty_times) {
   while (true) {
     const Status status =
-        co_await run_transaction(database, database.open_tenant("noisy"), read_row_twenty_times);
+        co_await run_transaction(database, database.open_tenant("noisy"), read_rows);
     finished_count += status.is_ok() ? 1 : 0;
   }
 }
@@ -368,6 +371,82 @@ TEST_F(QuotaScenario, ManyConcurrentTransactionsFinishAtTheReadQuota) {
     // The quota permits 100.
     EXPECT_NEAR(finished_count, 90, 20) << transaction_count;
   }
+}
+
+// The keys have different preferred replicas.
+Task<Status> read_fifty_keys(Transaction& transaction) {
+  for (int index = 0; index < 50; ++index) {
+    const Result<std::optional<Bytes>> value = co_await transaction.get(std::to_string(index));
+    CIRRUS_CO_RETURN_IF_ERROR(value);
+  }
+  co_return Status();
+}
+
+TEST_F(QuotaScenario, TransactionsOfManyProcessesFinishAtTheReadQuota) {
+  std::vector<int> finished_counts(60);
+  start();
+  set_quota({.reads_per_second = 100});
+  run_for(1s);
+  for (size_t index = 0; index < finished_counts.size(); ++index) {
+    Process& process = cluster->get_world().add_process(fmt::format("reader-{}", index));
+    process.spawn(repeat_read_transactions(cluster->open_database(process), finished_counts[index],
+                                           read_fifty_keys));
+  }
+  run_for(120s);
+  cluster.reset();
+  // The quota permits 240. About six processes can run at once, so the others must get turns.
+  const int total_count = std::reduce(finished_counts.begin(), finished_counts.end());
+  EXPECT_GT(total_count, 100);
+  EXPECT_LE(total_count, 240);
+  EXPECT_GE(std::ranges::count_if(finished_counts, [](int count) { return count > 0; }), 12);
+}
+
+Task<Status> scan_rows(Transaction& transaction) {
+  for (uint64_t index = 0; index < 20; index += 10) {
+    const Result<RangeResult> page = co_await transaction.get_range(
+        {encode_big_endian(index), encode_big_endian(index + 10)}, {});
+    CIRRUS_CO_RETURN_IF_ERROR(page);
+  }
+  co_return Status();
+}
+
+TEST_F(QuotaScenario, PointReadDoesNotWaitForThrottledScans) {
+  start();
+  write_noisy_rows(20);
+  set_quota({.read_bytes_per_second = 20 * kValueBytes});
+  run_for(1s);
+  for (int index = 0; index < 64; ++index) {
+    cluster->get_client().spawn(
+        repeat_read_transactions(get_database(), finished_count, scan_rows));
+  }
+  for (int index = 0; index < 40; ++index) {
+    run_for(500ms);
+    const Duration start_time = cluster->get_world().get_time();
+    ASSERT_TRUE(cluster->run(read_key(get_database(), "noisy", "key"), 60s).is_ok());
+    ASSERT_LT(cluster->get_world().get_time() - start_time, 1s) << index;
+  }
+  EXPECT_GT(finished_count, 5);
+}
+
+TEST_F(QuotaScenario, PointReadsAndScansTogetherKeepTheByteRate) {
+  constexpr uint64_t kScanBytes = 20 * kValueBytes;
+  start();
+  write_noisy_rows(20);
+  ASSERT_TRUE(
+      cluster->run(write_key(get_database(), "noisy", "key", Bytes(kValueBytes, 'v'))).is_ok());
+  set_quota({.read_bytes_per_second = kScanBytes});
+  run_for(1s);
+  Progress points;
+  for (int index = 0; index < 4; ++index) {
+    cluster->get_client().spawn(
+        repeat_read_transactions(get_database(), finished_count, scan_rows));
+    cluster->get_client().spawn(read_row(get_database(), "noisy", points));
+  }
+  run_for(60s);
+  cluster.reset();
+  EXPECT_GT(points.byte_count, kScanBytes);
+  EXPECT_GT(finished_count, 5);
+  EXPECT_LT(points.byte_count + finished_count * kScanBytes, 66 * kScanBytes);
 }
 
 Task<> read_and_count(Transaction& transaction, Bytes key, int& finished_count) {

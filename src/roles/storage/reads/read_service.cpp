@@ -174,12 +174,13 @@ void ReadService::choose_version(ReadContext& context) const {
 }
 
 // A client resends a throttled read, so an expired one must fail without using the quota.
-Status ReadService::admit_read(const ReadContext& context, const rpc::Principal& caller) {
+Status ReadService::admit_read(const ReadContext& context, const rpc::Principal& caller,
+                               bool is_point_read) {
   if (context.version < state_.get_oldest_readable_version()) {
     return state_.check_readable({}, {}, context.version);
   }
   if (is_internal(context, caller)) return Status();
-  return meter_.admit_operation(context.tenant);
+  return meter_.admit_operation(context.tenant, 0, {context.quota_rank, is_point_read});
 }
 
 Task<Status> ReadService::wait_for_version(ReadPoint point) {
@@ -195,7 +196,7 @@ Task<Status> ReadService::wait_for_version(ReadPoint point) {
 void ReadService::serve_value_read(GetValueRequest& request, ValueResponder& responder) {
   const TenantId tenant = request.context.tenant;
   choose_version(request.context);
-  if (!accept(admit_read(request.context, responder.get_principal()), responder)) return;
+  if (!accept(admit_read(request.context, responder.get_principal(), true), responder)) return;
   record_tolerated_delay(request.context, responder);
   const bool can_run =
       reader_.has_version(get_read_point(request.context)) && turns_.can_run(tenant, responder);
@@ -262,7 +263,7 @@ void ReadService::serve_range_read(GetRangeRequest& request, RangeResponder& res
   record_tolerated_delay(request.context, responder);
   choose_version(request.context);
   const ReadContext& context = request.context;
-  if (!accept(admit_read(context, responder.get_principal()), responder)) return;
+  if (!accept(admit_read(context, responder.get_principal(), false), responder)) return;
   assign_absolute_key(scan_.range.begin, context.tenant, request.range.begin);
   assign_absolute_key(scan_.range.end, context.tenant, request.range.end);
   scan_.point = get_read_point(context);
@@ -326,7 +327,7 @@ void ReadService::handle_get_time_to_live(GetTimeToLiveRequest request,
                                           TimeToLiveResponder responder) {
   const ReadContext& context = request.context;
   if (!authorize(context.tenant, responder) || !accept(check_key(request.key), responder) ||
-      !accept(admit_read(context, responder.get_principal()), responder) ||
+      !accept(admit_read(context, responder.get_principal(), true), responder) ||
       !admit_to_turn_queue(context, responder)) {
     return;
   }

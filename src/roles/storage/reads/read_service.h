@@ -49,7 +49,7 @@ class ReadService {
   void serve_range_reads();
 
   void choose_version(ReadContext& context) const;
-  Status admit_read(const ReadContext& context, const rpc::Principal& caller);
+  Status admit_read(const ReadContext& context, const rpc::Principal& caller, bool is_point_read);
   void record_tolerated_delay(const ReadContext& context, rpc::ReplyHandle& handle);
   Task<Status> wait_for_version(ReadPoint point);
 
