@@ -17,6 +17,7 @@
 #include "roles/storage/engine_selection.h"
 #include "roles/storage/storage_options.h"
 #include "runtime/disk_space.h"
+#include "runtime/real/file_calls.h"
 #include "runtime/real/real_runtime.h"
 #include "runtime/real/standard_error.h"
 #include "runtime/real/tcp_network.h"
@@ -73,9 +74,8 @@ rpc::ClientLimits compute_client_limits(size_t memory_bytes, size_t open_file_li
   // Enough for the buffer and the decoded form of the largest client frame.
   constexpr size_t kMinClientMemoryBytes = 128 * kMebibyte;
   rpc::ClientLimits limits{.max_memory_bytes = std::max(kMinClientMemoryBytes, memory_bytes / 4)};
-  // The listener keeps the top quarter of the descriptors for files. This leaves an eighth to
-  // nodes.
-  limits.max_connection_count = std::min(limits.max_connection_count, open_file_limit / 8 * 5);
+  limits.max_connection_count =
+      std::min(limits.max_connection_count, compute_max_client_connections(open_file_limit));
   // A TLS connection holds about 36 KiB apart from its buffers. This gives them 3/8 of the memory.
   if (has_tls) {
     limits.max_connection_count =

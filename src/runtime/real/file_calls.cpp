@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/time.h"
 
@@ -28,11 +29,23 @@ bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size)
          page_counts[0] <= (offset + size - 1) / page_bytes - offset / page_bytes;
 }
 
-// The kernel assigns the lowest free descriptor.
-bool may_keep_open(const FileDescriptor& file) {
+size_t compute_max_client_connections(size_t descriptor_limit) {
+  constexpr size_t kMaxConnectionCount = 32'768;
+  return std::min(kMaxConnectionCount, descriptor_limit / 8 * 5);
+}
+
+// Under a high limit, tables first use the low descriptors that clients cannot need. That also
+// keeps the kernel's table of descriptors small.
+bool try_keep_open(FileDescriptor& file) {
+  if (!file.is_valid()) return false;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return file.is_valid() && static_cast<rlim_t>(file.get()) < limit.rlim_cur / 2;
+  const size_t count = limit.rlim_cur;
+  if (std::cmp_less(file.get(), count / 8 * 5 - compute_max_client_connections(count))) return true;
+  FileDescriptor moved(fcntl(file.get(), F_DUPFD_CLOEXEC, static_cast<int>(count - count / 4)));
+  if (!moved.is_valid() || std::cmp_greater_equal(moved.get(), count - count / 8)) return false;
+  file = std::move(moved);
+  return true;
 }
 
 FileDescriptor open_for_reading(const std::string& path) {
@@ -43,7 +56,7 @@ std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path)
   FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT)));
   // Only the owner of a file may skip the check of its access time in each read.
   fcntl(file.get(), F_SETFL, O_DIRECT | O_NOATIME);
-  if (!may_keep_open(file)) return nullptr;
+  if (!try_keep_open(file)) return nullptr;
   return std::make_shared<FileDescriptor>(std::move(file));
 }
 

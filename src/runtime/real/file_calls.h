@@ -17,13 +17,21 @@ Error make_file_error(std::string_view operation, const std::string& path,
 // transfer them twice. cachestat() starts no I/O. Where it is unavailable, this returns false.
 bool has_uncached_page(const FileDescriptor& file, uint64_t offset, size_t size);
 
-// Whether a table may keep `file` open: fewer than half of the process's descriptors were in use at
-// its opening. Any further table opens its file for each read, so no size exhausts the descriptors.
-bool may_keep_open(const FileDescriptor& file);
+// The shares of RLIMIT_NOFILE. The kernel assigns the lowest free descriptor.
+//
+// | Descriptors | Use |
+// | The lowest 3/4 | Connections, of which clients leave 1/8 of the limit to nodes |
+// | The next 1/8 | Tables that stay open |
+// | The top 1/8 | Other files, once connections have taken their share |
+size_t compute_max_client_connections(size_t descriptor_limit);
+
+// Returns whether a table may keep `file` open, and may change its number for that. Any further
+// table opens its file for each read, so no size takes the descriptors that connections need.
+bool try_keep_open(FileDescriptor& file);
 
 FileDescriptor open_for_reading(const std::string& path);
 
-// Returns null if the file system refuses O_DIRECT, or unless may_keep_open() holds.
+// Returns null if the file system refuses O_DIRECT, or unless try_keep_open() succeeds.
 std::shared_ptr<const FileDescriptor> try_open_directly(const std::string& path);
 
 size_t find_direct_alignment(const FileDescriptor& file);

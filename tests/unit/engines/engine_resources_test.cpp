@@ -1,5 +1,6 @@
 // The disk space and the descriptors that an engine needs.
 
+#include <fcntl.h>
 #include <sys/resource.h>
 
 #include <set>
@@ -200,6 +201,15 @@ class DescriptorLimit : public testing::TestWithParam<EngineFormat> {
     const rlimit limit{kMaxDescriptorCount, original_limit_.rlim_max};
     ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
   }
+  // Connections may use the lowest three quarters.
+  static int count_free_connection_descriptors() {
+    int count = 0;
+    for (int descriptor = 0; descriptor < static_cast<int>(kMaxDescriptorCount / 4 * 3);
+         ++descriptor)
+      count += fcntl(descriptor, F_GETFD) < 0 ? 1 : 0;
+    return count;
+  }
+
   void TearDown() override { setrlimit(RLIMIT_NOFILE, &original_limit_); }
 
  private:
@@ -230,10 +240,13 @@ TEST_P(DescriptorLimit, EngineOpensMoreTablesThanTheProcessHasDescriptors) {
     }
   }
   ASSERT_GT(file_system.list_directory("engine")->size(), kMaxDescriptorCount);
+  const int initial_free_count = count_free_connection_descriptors();
   const Result<std::shared_ptr<Engine>> engine = open_engine();
   ASSERT_TRUE(engine.is_ok()) << engine.get_error().to_string();
   EXPECT_TRUE(*read_all_rows(**engine) == rows);
   EXPECT_TRUE((*engine)->verify().is_ok());
+  // The engine also keeps a few other files open, such as its manifest.
+  EXPECT_GE(count_free_connection_descriptors(), initial_free_count - 8);
 }
 
 INSTANTIATE_TEST_SUITE_P(Engines, DescriptorLimit,

@@ -157,7 +157,7 @@ rocksdb::IOStatus make_io_error(const std::string& path) {
 
 std::unique_ptr<rocksdb::FSRandomAccessFile> make_cached_input(FileDescriptor descriptor,
                                                                std::string path) {
-  if (!may_keep_open(descriptor)) return std::make_unique<ReopeningInput>(std::move(path));
+  if (!try_keep_open(descriptor)) return std::make_unique<ReopeningInput>(std::move(path));
   return std::make_unique<CachedInput>(std::move(descriptor), try_open_directly(path), path);
 }
 

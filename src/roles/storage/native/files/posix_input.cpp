@@ -139,7 +139,7 @@ class ReopeningInput final : public TableInput {
 
 std::unique_ptr<TableInput> make_posix_input(FileDescriptor file, const std::string& access_path,
                                              std::string display_path, IoCallTimer& timer) {
-  if (!may_keep_open(file))
+  if (!try_keep_open(file))
     return std::make_unique<ReopeningInput>(access_path, std::move(display_path), timer);
   return std::make_unique<PosixInput>(std::move(file), try_open_directly(access_path),
                                       std::move(display_path), timer);
