@@ -17,3 +17,6 @@
 
 With two replicas, the loss of one of three zones leaves one of three coordinators down. The cluster is then rightly not fully replicated, until
 a zone is added or the lost node is drained (`CoordinatorCount.TwoReplicasAreFullyReplicatedOnceTheLostZoneIsDrained`).
+
+A later review found no third option. The state after the drain equals that of a new cluster of four zones, so a field that is false only after a drain would describe the past, and would stay false after every replacement.
+The script and the cluster test above require opposite values of the field in that one state.

@@ -9,4 +9,4 @@
 - **Tests:** `StopApprovals.DeadFourthZoneCountsAfterADiskReplacement`, `StopApprovals.DeadFourthZoneCountsAfterACanceledDrain`.
 - **Cost:** A write of the register when a listed node dies and its zone has another. If a cluster of three zones has a drained fourth, and a dead zone is replaced under a new name, the dead node must be drained before a stop is approved. The refusal names it.
 
-**Still open:** a second model tester found that a fifth zone takes the dead zone's entry, and that its drain does not restore that entry. `drained_zone_erases_dead_zone` shows it.
+A second model tester found [another way to erase the entry](bug-drained-zone-erases-dead-zone.md).

@@ -234,8 +234,8 @@ struct ClusterState {
   ClockState clock;
   // The id of the last restore from disk snapshots. See TenantInfo::is_expiry_active().
   IncarnationId expiry_suspension_id = 0;
-  // One node from each of a few zones. A dead or drained zone stays until a new zone replaces it,
-  // so that no controller takes a degraded cluster for one without a spare zone.
+  // One node from each of a few zones. A dead spare zone stays until it is drained, so that no
+  // controller takes a degraded cluster for one without a spare zone.
   std::vector<NodeInfo> zone_representatives;
   CIRRUS_STORED_FIELDS((1, instance_id), (2, coordinators), (3, limits), (4, configuration),
                        (5, generations), (6, recent_jumps), (7, history), (8, node_moves),

@@ -177,10 +177,12 @@ void record_zones(const NodeRegistry& registry, ClusterState& state) {
         })) {
       continue;
     }
-    // A new zone replaces one that an operator has removed, and only otherwise a dead one.
+    // A new zone replaces one that an operator has removed. It replaces a dead one only in a
+    // cluster without a spare zone, because its own drain would otherwise hide that spare.
     auto replaced = std::ranges::find_if(nodes, is_relabeled);
     if (replaced == nodes.end()) replaced = std::ranges::find_if(nodes, is_drained);
-    if (replaced == nodes.end()) replaced = std::ranges::find_if(nodes, is_dead);
+    if (replaced == nodes.end() && nodes.size() <= configuration.replica_count)
+      replaced = std::ranges::find_if(nodes, is_dead);
     if (replaced != nodes.end()) {
       *replaced = node;
     } else if (nodes.size() < size_t{2} * configuration.replica_count) {
