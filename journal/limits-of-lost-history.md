@@ -29,8 +29,31 @@ All nodes restart, except for a set S of members of one team. Every running disk
 The running disks are the same in both, so whichever S a recovery tolerates, it loses V + 1 in the second execution. A member whose version reaches the logs' end proves nothing, because that holds in both.
 Safety thus decides for two absent members, where one stopped machine beside the old logs was enough for the loss. The cluster then waits, and `recover` loses nothing in the first execution.
 
-One absent member is still tolerated. The loss then needs three old logs, two members that stop without persisting a later version or are restored with them, and an absent third.
-Waiting for it too would close this case. But then any dead storage node would make a power loss end in `recover`, which begins an incarnation, ends the backup's window and invalidates every feed position.
+One absent member M is still tolerated. The recovery then looks for any other evidence of a version above V:
+
+| Source | What it knows after a restart |
+|---|---|
+| A log of another group, or a copy of any team | Its committed version |
+| A node that has kept running | The position of its metadata follower |
+| The register, or any node's identity | A later generation, or a version that an earlier recovery has witnessed |
+| Every coordinator, and every node that accepts logs or stateless roles | Its [commit mark](bugs/bug-old-majority-ends-team-wait.md), at most 5 s older than its stop |
+| A client that has seen V + 1 | It fails with `history_diverged`. It may not exist, and a tenant must not be able to stop a cluster. |
+
+What remains is that no node which registers before the recovery ends has stored a version above V. Let D be the disks of all nodes but M at some time T, when the logs end at V.
+
+| Execution | Required |
+|---|---|
+| The power fails at T, and destroys M. The other nodes start with D. | Serve: nothing is lost. |
+| D is copied at T. V + 1 is acknowledged, and M persists it. The power fails, and the other nodes start with D. | Wait for M |
+
+Each running process starts from the same bytes in both, and receives nothing from M. Only the clocks could differ, and they do not if the outage of the first execution lasts until the start of the second.
+So for each run of the second there is an identical run of the first, and a protocol that serves in the first after any finite time loses V + 1 in the second. No stored value helps, because D contains all of them.
+The same holds if some nodes are absent instead of restored. Restored disks need `mark-restored` for this reason, and a marked restore always waits.
+
+Two narrower cases are not impossible, but are not covered. The logs may return to a time after the last marks, at most 5 s before the power loss; M must then have persisted a version at once, as at `SIGTERM`.
+And the only current disks may be those of spares that accept only storage, which write no probe.
+
+Waiting for M would close all of this. But then any dead storage node would make a power loss end in `recover`, which begins an incarnation, ends the backup's window and invalidates every feed position.
 With 300 storage nodes that is the usual power loss. It is a choice between two promises, and the second condition of `check_members` in `team_wait.cpp` makes it.
 Stricter conditions on the two members [were tried, and blocked ordinary power losses](bugs/bug-one-dead-member-blocks-power-loss.md).
 

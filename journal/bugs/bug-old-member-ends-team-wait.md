@@ -10,4 +10,4 @@
 - **Tests:** `AbsentTeam.*DoesNotEndTheWait`, and two tests of ordinary power losses in that suite.
 - **Cost:** After a restart of all logs, two absent members of one team need `recover`, which then loses nothing.
   [No rule avoids both](../limits-of-lost-history.md#old-logs-and-absent-members) that wait and the loss.
-- **Limit:** Two members as old as the logs, with the third absent, look like a power loss with one dead machine, which must not need an operator. `OldMajorityKnownIssue.*` shows it.
+- **Limit:** Two members as old as the logs, with the third absent, look like a power loss with one dead machine, which must not need an operator. [Commit marks](bug-old-majority-ends-team-wait.md) now tell them apart, unless every running disk is old.

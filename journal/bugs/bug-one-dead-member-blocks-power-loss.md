@@ -7,7 +7,7 @@
 - **Why the simulator missed it:** Seed 5 showed it, and that fix made the simulated operator run `recover` for any absent member. It now does so only if the team has fewer than two intact, persisted copies.
 - **Fix:** Both conditions are removed. Half of a team's ready members must still report a version, so `old_member_ends_team_wait` stays fixed.
 - **Cost:** Two more cases belong to the known issue of two old members: they share the logs' old disks, or stopped before the snapshots. Each has [the same running disks](../limits-of-lost-history.md#old-logs-and-absent-members)
-  as a power loss that must resume. The rule before that fix accepted any one report, so it lost those commits too. Their tests are now expected failures in `OldMajorityKnownIssue.*`.
+  as a power loss that must resume. The rule before that fix accepted any one report, so it lost those commits too. [Commit marks](bug-old-majority-ends-team-wait.md) have since closed them, unless every running disk is old.
 - **Rejected, by reasoning:** placing no two logs on one team, which three or four machines cannot do.
 - **Limit:** A running member that has not yet persisted its first version cannot report one, so it counts like a lost disk.
 - **Tests:** `AbsentTeam.PowerLossNeedsNoOperatorIf*`.

@@ -46,10 +46,11 @@ bool has_transaction_role(const ClusterView& view, NodeId node) {
 class Node {
  public:
   Node(rpc::Transport& transport, const NodeOptions& options, const NodeIdentity& identity,
-       DiskSpace space)
+       DiskSpace space, HistoryPoint commit_mark)
       : options_(options),
         info_{identity.node_id, options.public_address, options.zone, options.availability_zone},
         boot_generation_(identity.newest_generation),
+        commit_mark_(commit_mark),
         metadata_(transport, views_),
         context_{transport.get_runtime(),
                  transport,
@@ -205,7 +206,7 @@ class Node {
     service_.add_handler(this, &Node::handle_recruit_role);
     service_.add_handler(this, &Node::handle_recruit_log);
     backup_host_ = start_backup_host(context_, *options_.roles.backup);
-    speed_.emplace(context_, options_.capabilities);
+    speed_.emplace(context_, options_.capabilities, commit_mark_);
     controller_host_.emplace(context_, options_, elector_, links_);
     relay_.emplace(
         context_, *options_.roles.session, links_, [this] { return make_report(); },
@@ -347,6 +348,7 @@ class Node {
     report.committed_point = witness_.get_committed_point();
     report.has_seen_running_generation = witness_.has_seen_running_generation();
     report.boot_generation = boot_generation_;
+    report.commit_mark = commit_mark_;
     if (controller_host_.has_value()) {
       report.unfinished_recovery = controller_host_->find_unfinished_recovery();
     }
@@ -385,6 +387,7 @@ class Node {
   const NodeOptions& options_;
   NodeInfo info_;
   GenerationId boot_generation_;
+  HistoryPoint commit_mark_;
   ViewHolder views_;
   MetadataFollower metadata_;
   Condition health_changed_;
@@ -419,6 +422,7 @@ class Node {
 struct OpenedDisk {
   LoadedIdentity loaded;
   DiskSpace space;
+  HistoryPoint commit_mark;
 };
 
 Task<Result<OpenedDisk>> open_disk(Runtime& runtime, const NodeOptions& options) {
@@ -434,7 +438,8 @@ Task<Result<OpenedDisk>> open_disk(Runtime& runtime, const NodeOptions& options)
         CIRRUS_RETURN_IF_ERROR(loaded);
         const Result<DiskSpace> space = file_system.get_space();
         CIRRUS_RETURN_IF_ERROR(space);
-        return OpenedDisk{*std::move(loaded), *space};
+        const HistoryPoint mark = CommitMark::read_point(file_system, loaded->identity.node_id);
+        return OpenedDisk{*std::move(loaded), *space, mark};
       });
 }
 
@@ -466,7 +471,7 @@ Task<Error> run_node(Runtime& runtime, NodeOptions options) {
   }
   std::optional<NodeFence> fence = identity.fence;
   if (!fence.has_value()) {
-    node::Node node(transport, options, identity, disk->space);
+    node::Node node(transport, options, identity, disk->space, disk->commit_mark);
     Result<NodeFence> result = co_await node.run(identity, is_new);
     CIRRUS_CO_RETURN_IF_ERROR(result);
     fence = *std::move(result);

@@ -13,7 +13,6 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kCoordinatorProbeInterval = 5s;
 constexpr int kMaxWriteAttemptCount = 3;
 constexpr Duration kWriteRetryDelay = 500ms;
-constexpr const char* kProbeFileName = "speed-probe";
 constexpr const char* kTemporaryFileName = "space-probe";
 constexpr size_t kProbeFileBytes = 4 * kKibibyte;
 
@@ -31,13 +30,13 @@ Task<Duration> measure_wakeup_delay(const Runtime& runtime) {
   co_return total_delay / kWakeupCount;
 }
 
-Status write_probe_file(FileSystem& file_system) {
+Status write_probe_file(FileSystem& file_system, BytesView block) {
   Result<std::unique_ptr<File>> file = file_system.open_file(kProbeFileName, OpenMode::existing);
   if (file.has_error(ErrorCode::file_not_found)) {
     file = file_system.open_file(kProbeFileName, OpenMode::truncate);
   }
   CIRRUS_RETURN_IF_ERROR(file);
-  return (*file)->write_durably(0, Bytes(kProbeFileBytes, '\0'));
+  return (*file)->write_durably(0, block);
 }
 
 // A new log needs inodes and quota, which the free bytes do not show.
@@ -59,8 +58,11 @@ bool has_open_log(const ClusterView* view, NodeId node) {
 
 }  // namespace
 
-SpeedMonitor::SpeedMonitor(RoleContext context, NodeCapabilities capabilities)
-    : context_(context), tasks_(context.runtime.get_scheduler()) {
+SpeedMonitor::SpeedMonitor(RoleContext context, NodeCapabilities capabilities,
+                           HistoryPoint commit_mark)
+    : context_(context),
+      commit_mark_(context, commit_mark),
+      tasks_(context.runtime.get_scheduler()) {
   tasks_.spawn(probe_coordinator_disk(capabilities.stateless && !capabilities.log));
   if (capabilities.log) {
     tasks_.spawn(probe_disk());
@@ -106,8 +108,11 @@ Task<> SpeedMonitor::probe_network() {
 Task<Status> SpeedMonitor::run_write_probe(DiskLane lane) {
   Disk& disk = context_.runtime.get_disk();
   for (int attempt = 1;; ++attempt) {
-    const Future<Status> write = disk.run(
-        lane, [&file_system = disk.get_file_system()] { return write_probe_file(file_system); });
+    const Future<Status> write =
+        disk.run(lane, [&file_system = disk.get_file_system(),
+                        block = commit_mark_.encode_block(kProbeFileBytes)] {
+          return write_probe_file(file_system, block);
+        });
     const Status& status = co_await write;
     if (!status.has_error(ErrorCode::io_error)) co_return status;
     if (attempt == kMaxWriteAttemptCount)

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cluster/role.h"
+#include "node/commit_mark.h"
 
 namespace cirrus::node {
 
@@ -11,7 +12,7 @@ namespace cirrus::node {
 // idle ones.
 class SpeedMonitor {
  public:
-  SpeedMonitor(RoleContext context, NodeCapabilities capabilities);
+  SpeedMonitor(RoleContext context, NodeCapabilities capabilities, HistoryPoint commit_mark);
 
   ProbeTimes get_probe_times() const;
 
@@ -43,6 +44,7 @@ class SpeedMonitor {
   Task<> probe_coordinator_disk(bool is_recruit);
 
   RoleContext context_;
+  CommitMark commit_mark_;
   SlidingMedian computations_;
   SlidingMedian round_trips_;
   SlidingMedian durable_writes_;

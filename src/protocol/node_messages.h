@@ -178,6 +178,7 @@ struct NodeReport {
   GenerationId boot_generation = 0;  // `newest_generation` when the process started.
   std::optional<UnfinishedRecovery> unfinished_recovery;  // Of this process's last term.
   std::optional<HistoryEvidence> history_evidence;        // As on the node's disk.
+  HistoryPoint commit_mark;  // What the disk had at the start of the process; see CommitMark.
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
                 (9, newest_generation), (10, view_id), (11, roles), (12, storage), (13, disk_space),
@@ -190,7 +191,7 @@ struct NodeReport {
                 (87, may_hold_lost_commits), (94, is_recruitment_awaiting_space),
                 (95, unconfirmed_team), (110, committed_point), (111, has_seen_running_generation),
                 (112, boot_generation), (120, unfinished_recovery), (58, history_position),
-                (59, history_evidence));
+                (59, history_evidence), (130, commit_mark));
 };
 
 // Returns a report that is newer than the request, which no heartbeat is known to be.

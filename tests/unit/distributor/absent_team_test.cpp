@@ -9,6 +9,8 @@
 namespace cirrus::simulator {
 namespace {
 
+enum class OldDisks : uint8_t { none, logs, all_running_nodes };
+
 class AbsentTeam : public ForcedRecovery {
  protected:
   // The other team is down during the commit, and the team of the default tenant afterwards.
@@ -30,12 +32,14 @@ class AbsentTeam : public ForcedRecovery {
     run_for(300s);
   }
 
-  void expect_advice() {
+  void expect_advice() { expect_advice(members[0]->get_address().to_string()); }
+
+  void expect_advice(std::string_view awaited) {
     const ClusterStatus status =
         cluster->run(fetch_cluster_status(cluster->get_transport(), cluster->get_cluster_file()));
     EXPECT_FALSE(status.is_available);
     const std::string problems = fmt::to_string(fmt::join(status.problems, "; "));
-    EXPECT_NE(problems.find(members[0]->get_address().to_string()), std::string::npos) << problems;
+    EXPECT_NE(problems.find(awaited), std::string::npos) << problems;
     EXPECT_NE(problems.find("cirruskv recover"), std::string::npos) << problems;
   }
 
@@ -82,7 +86,7 @@ class AbsentTeam : public ForcedRecovery {
   }
 
   // Two members share their disks with logs, and the third stays down after a power loss.
-  void restart_with_members_on_log_nodes(bool are_logs_old) {
+  void restart_with_members_on_log_nodes(OldDisks old_disks) {
     ClusterOptions options;
     options.machines.assign(5, {kStatelessOnly});
     options.machines.push_back({kStorageOnly});
@@ -93,12 +97,15 @@ class AbsentTeam : public ForcedRecovery {
     ASSERT_EQ(describe(cluster->set_value("key", "old")), "ok");
     run_for(kPersistenceDelay);
     members = {cluster->get_machines()[5].nodes.front()};
-    const ProcessList logs = cluster->find_roles(RoleKind::log);
-    if (are_logs_old) take_snapshots(logs);
+    ProcessList old_nodes;
+    if (old_disks == OldDisks::logs) old_nodes = cluster->find_roles(RoleKind::log);
+    if (old_disks == OldDisks::all_running_nodes) old_nodes = cluster->get_nodes();
+    std::erase(old_nodes, members[0]);
+    take_snapshots(old_nodes);
     ASSERT_EQ(describe(cluster->set_value("key", "new")), "ok");
     run_for(kPersistenceDelay);
     for (Process* node : cluster->get_nodes()) node->lose_power();
-    if (are_logs_old) replace_disks(logs);
+    replace_disks(old_nodes);
     for (Process* node : cluster->get_nodes()) {
       if (node != members[0]) node->restart();
     }
@@ -106,8 +113,17 @@ class AbsentTeam : public ForcedRecovery {
     cluster->reopen_database();
   }
 
+  void expect_wait_for_marked_version() {
+    expect_advice("that has the committed version");
+    expect_recovered_commit();
+  }
+
   void expect_commit_after_return() {
     expect_advice();
+    expect_recovered_commit();
+  }
+
+  void expect_recovered_commit() {
     start_members();
     ASSERT_EQ(describe(run_recover()), "ok");
     accept_losses();
@@ -127,25 +143,41 @@ TEST_F(AbsentTeam, IsolatedMemberDoesNotEndTheWait) {
   expect_commit_after_return();
 }
 
+TEST_F(AbsentTeam, CommitMarksShowOldLogsIfTwoMembersStoppedAtTheSnapshots) {
+  restart_with_old_members(2, 0s);
+  expect_wait_for_marked_version();
+}
+
+TEST_F(AbsentTeam, CommitMarksShowOldLogsIfTwoMembersStoppedBeforeTheSnapshots) {
+  restart_with_old_members(2, 10s);
+  expect_wait_for_marked_version();
+}
+
+TEST_F(AbsentTeam, CommitMarksShowOldLogsIfTwoMembersShareTheirDisks) {
+  restart_with_members_on_log_nodes(OldDisks::logs);
+  expect_wait_for_marked_version();
+}
+
+TEST_F(AbsentTeam, CommitMarksOutlastRestartsDuringTheWait) {
+  restart_with_old_members(2, 0s);
+  for (Process* node : cluster->get_nodes()) node->lose_power();
+  for (Process* node : cluster->get_nodes()) {
+    if (node != members[0]) node->restart();
+  }
+  run_for(60s);
+  expect_wait_for_marked_version();
+}
+
+TEST_F(AbsentTeam, PlanAfterCommitMarksNeedsTheIdOfTheLoss) {
+  restart_with_old_members(2, 0s);
+  EXPECT_EQ(describe(run_recover()), "operation_failed");
+}
+
 using OldMajorityKnownIssue = AbsentTeam;
 
-// The running disks equal those of PowerLossWithOneAbsentMemberNeedsNoOperator.
-TEST_F(OldMajorityKnownIssue, TwoMembersThatStoppedAtTheSnapshotsEndTheWait) {
-  restart_with_old_members(2, 0s);
-  cluster->reopen_database();
-  const Bytes value = read_values().at("default");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
-}
-
-TEST_F(OldMajorityKnownIssue, TwoMembersThatStoppedBeforeTheSnapshotsEndTheWait) {
-  restart_with_old_members(2, 10s);
-  cluster->reopen_database();
-  const Bytes value = read_values().at("default");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
-}
-
-TEST_F(OldMajorityKnownIssue, TwoMembersOnTheOldDisksOfLogsEndTheWait) {
-  restart_with_members_on_log_nodes(/*are_logs_old=*/true);
+// The running disks equal those after a power loss at the time of the snapshots.
+TEST_F(OldMajorityKnownIssue, OldDisksOfAllRunningNodesEndTheWait) {
+  restart_with_members_on_log_nodes(OldDisks::all_running_nodes);
   const Bytes value = read_values().at("default");
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
 }
@@ -178,7 +210,7 @@ TEST_F(AbsentTeam, RecoverAfterAPowerLossWithTwoAbsentMembersLosesNothing) {
 }
 
 TEST_F(AbsentTeam, PowerLossNeedsNoOperatorIfTheTeammatesOfTheAbsentMemberHadLogs) {
-  restart_with_members_on_log_nodes(/*are_logs_old=*/false);
+  restart_with_members_on_log_nodes(OldDisks::none);
   EXPECT_EQ(read_values().at("default"), "new");
 }
 

@@ -350,15 +350,26 @@ Result<RecoveryPoint> Recovery::choose_point(const LogFence& fence, Duration ela
                       "and then run `cirruskv recover`",
                       lineage.get_restore_id());
   }
-  if (!point.is_ok() || point->is_continuous || conditions.may_use_minority) return point;
+  if (!point.is_ok() || is_loss_accepted) return point;
+  if (!point->is_continuous) CIRRUS_RETURN_IF_ERROR(check_team_members(point->recovery_version));
 
-  if (!team_wait_.has_value() || team_wait_->get_recovery_version() != point->recovery_version) {
-    team_wait_.emplace(context_, point->recovery_version);
+  // The marks come last, because the other waits name the nodes that may have the missing commits.
+  const Version marked_version =
+      find_marked_version(context_.registry, context_.store.get_state().generations.back());
+  if (marked_version <= point->recovery_version) return point;
+  CIRRUS_PROBE("only a commit mark shows that the logs are old");
+  witnessed_point_.version = conditions.known_committed_version = marked_version;
+  return fence.choose_point(conditions);
+}
+
+Status Recovery::check_team_members(Version recovery_version) {
+  if (!team_wait_.has_value() || team_wait_->get_recovery_version() != recovery_version) {
+    team_wait_.emplace(context_, recovery_version);
   }
-  const Status status = team_wait_->check_registrations();
-  if (status.is_ok()) return point;
-  if (team_wait_->poll_progress()) last_progress_time_ = context_.registry.get_clock();
-  return status.get_error();
+  Status status = team_wait_->check_registrations();
+  if (!status.is_ok() && team_wait_->poll_progress())
+    last_progress_time_ = context_.registry.get_clock();
+  return status;
 }
 
 // Each further reply is another source of the tail, for recruits that cannot reach the first ones.

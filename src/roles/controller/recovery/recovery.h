@@ -66,6 +66,7 @@ class Recovery {
   std::map<size_t, Version> get_forced_versions() const;
   bool is_forced() const;
   RecoveryKind classify_recovery(const RecoveryPoint& point) const;
+  Status check_team_members(Version recovery_version);
   Result<RecoveryPoint> choose_point(const LogFence& fence, Duration elapsed);
   Version get_known_committed_version(bool is_forced) const;
   void report_progress(RecoveryPhase phase, std::string waiting_for);

@@ -50,6 +50,15 @@ Version find_committed_version(const NodeRegistry& registry, const Generation& g
   return version;
 }
 
+Version find_marked_version(const NodeRegistry& registry, const Generation& generation) {
+  Version version = 0;
+  for (const auto& [id, record] : registry.get_records()) {
+    const HistoryPoint& mark = record.report.commit_mark;
+    if (mark.timeline == generation.start_version) version = std::max(version, mark.version);
+  }
+  return version;
+}
+
 WitnessPoll::WitnessPoll(const ControllerContext& context, const Generation& generation,
                          const std::vector<FencedGroup>& groups)
     : context_(context),

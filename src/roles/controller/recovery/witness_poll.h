@@ -12,6 +12,9 @@ namespace cirrus::controller {
 // start version. Versions of other timelines do not count, because they may have been superseded.
 Version find_committed_version(const NodeRegistry& registry, const Generation& generation);
 
+// Returns the highest version of `generation` in the commit mark of a registered node, or 0.
+Version find_marked_version(const NodeRegistry& registry, const Generation& generation);
+
 // Asks running nodes for the versions of one generation that they know to be committed.
 //
 // Invariant: a node is asked only after a log of each group has answered the fence. Its reply then
