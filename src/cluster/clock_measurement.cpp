@@ -34,7 +34,9 @@ std::optional<TimeBounds> bound_time_since_reboots(const std::vector<ClockReadin
   for (ClockReading reading : readings) {
     if (!reading.is_coordinator) continue;
     WallClockReply& reply = reading.reply;
+    // A clock that was not set at the start, and so gave a time before 1970, counts as it is now.
     if (reply.initial_boot_time.has_value() &&
+        *reply.initial_boot_time + reply.time_since_boot >= state.wall_offset &&
         std::ranges::count(state.anchors, reading.node, &ClockAnchor::node) > 0) {
       reply.time = *reply.initial_boot_time + reply.time_since_boot;
     }
@@ -130,6 +132,8 @@ std::optional<ClockMeasurement> combine_readings(const std::vector<ClockReading>
   const TimeBounds elapsed = bounds.elapsed.empty()
                                  ? *bound_time_since_reboots(readings, clock_count, state)
                                  : *bound_median(bounds.elapsed, voter_count);
+  // Clocks that restart at 1970 are behind a stored `wall_offset`, and no deadline is negative.
+  if (elapsed.earliest < 0s) return std::nullopt;
   // Nodes of 0.4.0 never get an anchor, so their cluster must do without one.
   const auto has_boot_clock = [](const ClockReading& reading) {
     return reading.reply.machine_boot_id != 0;

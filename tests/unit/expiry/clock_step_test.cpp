@@ -190,6 +190,20 @@ TEST_F(ClockStep, AMemberThatMissesTheAcceptanceOfABackwardStepExpiresNothing) {
   EXPECT_EQ(count_rows(), 30);
 }
 
+TEST_F(ClockStep, ARebootToTheEpochAfterAnAcceptedStepMakesNoTimeNegative) {
+  set_wall_clock_errors(kStep);
+  world_.run_for(kAcceptanceDelay);
+  for (Process* node : cluster_.get_nodes()) node->lose_power();
+  set_wall_clock_errors(1min - cluster_.get_database().get_runtime().read_wall_clock());
+  for (Process* node : cluster_.get_nodes()) node->restart();
+  world_.run_for(20s);
+  ASSERT_TRUE(cluster_.set_value("plain", "value").is_ok());
+  set_wall_clock_errors(kStep);
+  world_.run_for(kAcceptanceDelay);
+  expect_punctual_expiry();
+  expect_unchanged_deadline();
+}
+
 TEST_F(ClockStep, AStepDuringARecoveryAfterARebootOfAllMachinesExpiresNothing) {
   const ProcessList members = cluster_.find_roles(RoleKind::storage);
   for (Process* node : cluster_.get_nodes()) node->lose_power();
