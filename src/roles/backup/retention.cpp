@@ -124,6 +124,10 @@ Task<Status> Retention::confirm_manager() {
   const Instant start_time = role.runtime.get_time();
   if (start_time < confirmation_end_time_) co_return Status();
   const Error refusal{ErrorCode::operation_cancelled, {}};
+  // The store comes first, because only the cluster's answers have a timeout.
+  const Result<ChainEnd> end = co_await repository_.find_chain_end();
+  CIRRUS_CO_RETURN_IF_ERROR(end);
+  if (end->next_sequence != context_.next_sequence) co_return refusal;
   // A read version proves that the generation, and so the controller of the view, is current.
   const std::optional<TimeSample> sample =
       co_await run_with_timeout(context_.sampler.wait_for_next_sample(), kConfirmationTimeout);
@@ -137,9 +141,6 @@ Task<Status> Retention::confirm_manager() {
       role.metadata.get_position() < sample->version) {
     co_return refusal;
   }
-  const Result<ChainEnd> end = co_await repository_.find_chain_end();
-  CIRRUS_CO_RETURN_IF_ERROR(end);
-  if (end->next_sequence != context_.next_sequence) co_return refusal;
   confirmation_end_time_ = start_time + kConfirmationTimeout;
   co_return Status();
 }
@@ -150,16 +151,12 @@ Task<Status> Retention::delete_manifests(SequenceNumber first_sequence,
                                          SequenceNumber end_sequence) {
   for (SequenceNumber sequence = first_sequence; sequence < end_sequence;) {
     const bool is_listed = has_listed_manifests(end_sequence);
-    if (is_listed) {
-      const Status confirmation = co_await confirm_manager();
-      CIRRUS_CO_RETURN_IF_ERROR(confirmation);
-    }
     std::vector<std::string> names;
     while (sequence < end_sequence &&
            names.size() < (is_listed ? 1 : 4 * kConcurrentDeletionCount)) {
       names.push_back(make_manifest_name(sequence++));
     }
-    const Status status = co_await delete_objects(std::move(names));
+    const Status status = co_await delete_objects(std::move(names), is_listed);
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
@@ -188,10 +185,10 @@ Task<Status> Retention::delete_data_objects(SequenceNumber first_sequence,
 }
 
 // Fails with operation_cancelled once a restore is running, or the backup is suspended.
-Task<Status> Retention::delete_objects(std::vector<std::string> names) {
-  const Status identity = co_await repository_.check_identity();
-  CIRRUS_CO_RETURN_IF_ERROR(identity);
-  Status status;
+Task<Status> Retention::delete_objects(std::vector<std::string> names, bool needs_confirmation) {
+  Status status = co_await repository_.check_identity();
+  if (status.is_ok() && needs_confirmation) status = co_await confirm_manager();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
   TaskGroup deletions(context_.role.runtime.get_scheduler());
   for (std::string& name : names) {
     co_await deletions.wait_until_at_most(kConcurrentDeletionCount - 1);

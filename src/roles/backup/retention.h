@@ -26,7 +26,7 @@ class Retention {
   Task<Status> delete_objects_before(SequenceNumber end_sequence);
   Task<Status> delete_manifests(SequenceNumber first_sequence, SequenceNumber end_sequence);
   Task<Status> delete_data_objects(SequenceNumber first_sequence, SequenceNumber end_sequence);
-  Task<Status> delete_objects(std::vector<std::string> names);
+  Task<Status> delete_objects(std::vector<std::string> names, bool needs_confirmation = false);
   // Fails with operation_cancelled unless this manager's knowledge was current seconds ago.
   Task<Status> confirm_manager();
   // Whether the newest manifest needs one before `end_sequence`.

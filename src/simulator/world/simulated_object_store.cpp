@@ -61,6 +61,7 @@ Task<Status> SimulatedObjectStore::create_object(std::string name, Bytes content
 
 Task<Result<Bytes>> SimulatedObjectStore::read_object(std::string name, uint64_t offset,
                                                       size_t size) {
+  if (faults_.read_delays.contains(name)) co_await sleep_for(faults_.read_delays.at(name));
   const Status status = co_await delay_operation();
   CIRRUS_CO_RETURN_IF_ERROR(status);
   if (const auto error = faults_.read_errors.find(name); error != faults_.read_errors.end()) {
@@ -86,7 +87,8 @@ Task<Result<std::vector<ListedObject>>> SimulatedObjectStore::list_objects(std::
   for (auto object = objects.upper_bound(std::max(prefix, start_after));
        object != objects.end() && object->first.starts_with(prefix) && listing.size() < max_count;
        ++object) {
-    listing.push_back({object->first, object->second.size()});
+    listing.push_back(
+        {object->first, faults_.lists_sizes ? std::optional(object->second.size()) : std::nullopt});
   }
   co_return listing;
 }

@@ -25,6 +25,8 @@ struct ObjectStoreFaults {
   // A creation fails with disk_full if the objects would exceed this size.
   std::optional<uint64_t> capacity_bytes;
   std::map<std::string, ErrorCode> read_errors;  // Each read of these objects fails.
+  std::map<std::string, Duration> read_delays;   // Each read of these objects stalls first.
+  bool lists_sizes = true;
 };
 
 // The objects of one URL, which all processes of a World share.

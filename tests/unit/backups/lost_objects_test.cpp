@@ -236,6 +236,16 @@ TEST_F(LongBackupChain, TheTruncationOfAnyObjectEndsItsWindowWithinOneRoundOfLis
   check_listed_windows(2);
 }
 
+TEST_F(LongBackupChain, TheReadsFindATruncatedObjectInAStoreThatListsNoSizes) {
+  get_store().get_faults().lists_sizes = false;
+  const backup::Manifest& manifest = manifests.at(200);
+  get_objects().at(manifest.mutation_objects.at(0).name).pop_back();
+  EXPECT_EQ(verify_store().problem_count, 1);
+  run_for(120s);
+  EXPECT_EQ(get_first_window_end(), manifests.at(199).end_version);
+  check_listed_windows(2);
+}
+
 TEST_F(LongBackupChain, TheLossOfManyManifestsEndsTheWindowWithinOneRoundOfListings) {
   for (size_t sequence = 100; sequence < 600; ++sequence) {
     get_objects().erase(backup::make_manifest_name(sequence));
@@ -304,6 +314,19 @@ TEST_F(FullBackupStore, AnIsolatedManagerDeletesNothingByItsFormerRetention) {
   get_store().get_faults() = {};
   start_backup(1h);
   run_for(60s);
+  EXPECT_EQ(check_restore(version), "ok");
+}
+
+TEST_F(FullBackupStore, AManagerThatIsIsolatedDuringAStalledReadDeletesNothing) {
+  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).start_backup(store, 90s))), "ok");
+  run_for(5s);
+  const Version version = get_status().progress.windows.front().earliest_version;
+  get_store().get_faults().read_delays["identity"] = 100s;
+  run_for(60s);
+  cluster->get_world().get_network().isolate({&cluster->find_role(RoleKind::backup)});
+  get_store().get_faults().read_delays.clear();
+  ASSERT_EQ(describe(cluster->run(BackupClient(get_database()).start_backup(store, 1h))), "ok");
+  run_for(120s);
   EXPECT_EQ(check_restore(version), "ok");
 }
 
