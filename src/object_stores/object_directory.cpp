@@ -82,6 +82,21 @@ Status write_new_file(const Path& path, BytesView content, ProgressCounter& prog
   return {};
 }
 
+// Removes `directory` if it has no object, with the temporary files of killed writers. A running
+// writer fails to link its file, and repeats the creation.
+void remove_unused_directory(const Path& directory) {
+  std::vector<Path> temporary_paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (!entry->path().native().ends_with(kTemporarySuffix)) return;
+    temporary_paths.push_back(entry->path());
+  }
+  if (error) return;
+  for (const Path& path : temporary_paths) ::unlink(path.c_str());
+  ::rmdir(directory.c_str());
+}
+
 }  // namespace
 
 Result<std::shared_ptr<BlockingObjectStore>> ObjectDirectory::open_url(std::string_view url) {
@@ -172,8 +187,7 @@ Result<std::vector<ListedObject>> ObjectDirectory::list_objects(const std::strin
 Status ObjectDirectory::delete_object(const std::string& name) const {
   const Path path = root_ / name;
   if (::unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("delete", path);
-  // This call fails unless the directory is now empty.
-  if (path.parent_path() != root_) ::rmdir(path.parent_path().c_str());
+  if (path.parent_path() != root_) remove_unused_directory(path.parent_path());
   return {};
 }
 
