@@ -32,8 +32,8 @@ Task<Status> print_status(ClusterSession& session, const StatusCommandOptions& o
     std::fflush(stdout);
     if (!options.is_watching) {
       if (!status.nodes.empty()) co_return Status();
-      co_return make_error(ErrorCode::unavailable, "no node answers; check {} and the servers",
-                           options.connection.cluster_file_path);
+      co_return make_error(ErrorCode::unavailable, "no node answers; check {} and the servers. {}",
+                           options.connection.cluster_file_path, status.problems.front());
     }
     if (status.controller) {
       status_options.known_addresses.clear();

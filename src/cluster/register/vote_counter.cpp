@@ -157,8 +157,16 @@ Error VoteCounter::describe_missing_controller() const {
                       "create`");
   }
   std::string causes;
+  size_t overloaded_count = 0;
   for (const auto& [address, error] : errors_) {
     causes += fmt::format("; {} ({})", address.to_string(), error.message);
+    if (error.code == ErrorCode::server_overloaded) ++overloaded_count;
+  }
+  if (overloaded_count > 0 &&
+      states_.size() + overloaded_count >= get_majority_size(contacts_.size())) {
+    return make_error(ErrorCode::unavailable,
+                      "the coordinators run, but refuse this client{}; stop some other clients",
+                      causes);
   }
   return make_error(
       ErrorCode::unavailable,

@@ -61,12 +61,18 @@ bool has_abandoned_history(const History& history) {
          (!incarnations.empty() && incarnations.back().cause != IncarnationCause::creation);
 }
 
+// The problems of an outage advise commands that give up data, which no stop is a reason for.
+std::string describe_stop_obstacles(const ClusterStatus& status) {
+  if (status.is_recovering()) return "it is recovering; wait, or see `cirruskv status`";
+  return fmt::to_string(fmt::join(status.problems, "; "));
+}
+
 Status check_full_replication(const ClusterStatus& status) {
   if (status.controller && status.view && status.is_available && status.is_fully_replicated) {
     return {};
   }
   return make_error(ErrorCode::operation_failed, "the cluster is not fully replicated: {}",
-                    fmt::join(status.problems, "; "));
+                    describe_stop_obstacles(status));
 }
 
 bool is_maintenance_active(const ClusterStatus& status, const Maintenance& maintenance) {
@@ -252,7 +258,7 @@ Status check_targets_are_known(const History& history, const std::vector<DrainTa
 Result<StopApproval> check_service_without(const ClusterStatus& status, const DrainTarget& target) {
   if (!status.controller || !status.view || !status.is_available) {
     return make_error(ErrorCode::operation_failed, "the cluster is unavailable: {}",
-                      fmt::join(status.problems, "; "));
+                      describe_stop_obstacles(status));
   }
   const auto is_stopped = [&](const NodeInfo& node) { return may_stop_with(target, node); };
   for (const ServiceRequirement& requirement : status.requirements) {

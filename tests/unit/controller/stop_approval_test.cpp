@@ -51,12 +51,12 @@ class StopApprovals : public ClusterFixture {
     run_transactions(60s);
   }
 
-  void expect_new_controller_refuses_stop() {
+  void expect_new_controller_refuses_stop(size_t zone_count = 4) {
     cluster->find_role(RoleKind::controller).restart();
     run_transactions(30s);
     const ClusterStatus status = fetch_status();
     ASSERT_TRUE(status.is_fully_replicated);
-    EXPECT_EQ(status.view->state.zone_representatives.size(), 4U);
+    EXPECT_EQ(status.view->state.zone_representatives.size(), zone_count);
     const NodeInfo node = get_node_info(*cluster->get_nodes().front());
     EXPECT_TRUE(call_controller(CheckStopRequest{node}).has_error(ErrorCode::operation_failed));
   }
@@ -195,6 +195,20 @@ TEST_F(StopApprovals, ThreeZonesGetOneApprovedWithAPause) {
   EXPECT_TRUE(request_maintenance(node.zone).is_ok());
 }
 
+TEST_F(StopApprovals, RefusalDuringARecoveryAdvisesNoLossOfData) {
+  start_with_one_spare_log_node();
+  for (Process* node : cluster->find_roles(RoleKind::log)) node->crash();
+  get_world().run_for(10s);
+  const ClusterStatus status = fetch_status();
+  ASSERT_NE(status.problems.front().find("--accept-data-loss"), std::string::npos);
+  for (const Status& refusal :
+       {check_zone_may_stop(status, {}, {.zone = log_node.zone}),
+        check_service_without(status, {.zone = log_node.zone}).to_status()}) {
+    ASSERT_TRUE(refusal.has_error(ErrorCode::operation_failed));
+    EXPECT_EQ(refusal.get_error().message.find("--accept-data-loss"), std::string::npos);
+  }
+}
+
 TEST_F(StopApprovals, DeadFourthZoneCountsUntilItsDrain) {
   start_cluster({.machines = std::vector(4, MachineLayout{kAnyRole}), .coordinator_count = 3});
   const NodeInfo node = get_node_info(*cluster->get_nodes().front());
@@ -237,6 +251,17 @@ TEST_F(StopApprovals, DeadFourthZoneCountsAfterACanceledDrain) {
   ASSERT_TRUE(configure({.nodes_to_undrain = {node}}).is_ok());
   run_transactions(5s);
   expect_new_controller_refuses_stop();
+}
+
+TEST_F(StopApprovals, DeadFourthZoneCountsAfterTheDrainOfAFifth) {
+  start_with_dead_fourth_zone();
+  cluster->add_machine({kAnyRole});
+  run_transactions(60s);
+  Process& fifth_node = *cluster->get_nodes().back();
+  ASSERT_TRUE(configure({.nodes_to_drain = {get_node_id(fifth_node)}}).is_ok());
+  run_transactions(60s);
+  fifth_node.crash();
+  expect_new_controller_refuses_stop(/*zone_count=*/5);
 }
 
 TEST_F(StopApprovals, ReplacedZoneOfThreeIsNoSpareZone) {

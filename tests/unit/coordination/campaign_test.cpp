@@ -29,6 +29,17 @@ void record_answers(VoteCounter& counter, std::string_view hosts, const Election
   for (const char host : hosts) counter.record_answer(make_address(host), state);
 }
 
+TEST(VoteCounter, CoordinatorsAtTheirConnectionLimitDoNotCountAsLost) {
+  VoteCounter counter(make_addresses("abc"));
+  counter.record_answer(make_address('a'), Error{ErrorCode::connection_failed, "refused"});
+  counter.record_answer(make_address('b'), Error{ErrorCode::server_overloaded, "the limit"});
+  EXPECT_NE(counter.describe_missing_controller().message.find("force-coord"), std::string::npos);
+  counter.record_answer(make_address('c'), Error{ErrorCode::server_overloaded, "the limit"});
+  const std::string message = counter.describe_missing_controller().message;
+  EXPECT_EQ(message.find("force-coordinators"), std::string::npos);
+  EXPECT_NE(message.find("the limit"), std::string::npos);
+}
+
 TEST(VoteCounter, StaleAnswerDoesNotDisplaceTheSeeds) {
   VoteCounter counter(make_addresses("cde"));
   record_answers(counter, "c", {make_membership(1, "abc")});
