@@ -102,7 +102,7 @@ Task<Status> create_cluster_when_ready(ClusterSession& session, ClusterConfigura
     if (status.is_ok() && has_further_ids) {
       // The nodes accept them once they have learned who the coordinators are.
       co_await sleep_for(kRevocationExchangeInterval);
-      co_return co_await apply_known_revocations(session, coordinators);
+      co_return (co_await apply_known_revocations(session, coordinators)).to_status();
     }
     if (status.is_ok() || status.get_error().get_class() == ErrorClass::permanent) co_return status;
     if (session.runtime.get_time() >= deadline) {

@@ -25,7 +25,8 @@ Task<Status> replace_coordinators(ClusterSession& session, const ForceOptions& o
                          "acknowledged commits; make sure that the lost coordinators never return, "
                          "then pass --accept-data-loss");
   }
-  const Status revocation = co_await apply_known_revocations(session, cluster_file.coordinators);
+  const Result<size_t> revocation =
+      co_await apply_known_revocations(session, cluster_file.coordinators);
   CIRRUS_CO_RETURN_IF_ERROR(revocation);
   const ForceCoordinatorsRequest request{session.settings.cluster_file.coordinators,
                                          cluster_file.coordinators};

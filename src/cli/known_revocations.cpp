@@ -11,8 +11,9 @@ Result<std::vector<uint64_t>> list_known_revocations(const ClusterSession& sessi
   return tls->get_revocation_file().list_ids();
 }
 
-Task<Status> apply_known_revocations(ClusterSession& session, std::vector<Address> coordinators,
-                                     std::vector<uint64_t> further_ids) {
+Task<Result<size_t>> apply_known_revocations(ClusterSession& session,
+                                             std::vector<Address> coordinators,
+                                             std::vector<uint64_t> further_ids) {
   Result<std::vector<uint64_t>> ids = list_known_revocations(session);
   CIRRUS_CO_RETURN_IF_ERROR(ids);
   ids->insert(ids->end(), further_ids.begin(), further_ids.end());
@@ -28,7 +29,7 @@ Task<Status> apply_known_revocations(ClusterSession& session, std::vector<Addres
     // The backup has them too, so a read-only file loses nothing.
     static_cast<void>(tls->get_revocation_file().append_ids(further_ids));
   }
-  co_return Status();
+  co_return new_count;
 }
 
 }  // namespace cirrus::cli

@@ -74,13 +74,14 @@ void print_output(std::string_view text) {
 }
 
 Task<Status> recover_cluster(ClusterSession& session, const RecoverArguments& arguments) {
-  const Result<RecoverOptions> options = parse_options(arguments);
+  Result<RecoverOptions> options = parse_options(arguments);
   CIRRUS_CO_RETURN_IF_ERROR(options);
   const ClusterFile& cluster_file = session.settings.cluster_file;
   // The cluster must refuse them before it serves. Nodes that cannot take them yet get them below.
   CIRRUS_CO_RETURN_IF_ERROR(list_known_revocations(session));
-  Status revocation = co_await apply_known_revocations(session, cluster_file.coordinators);
-  if (revocation.has_error(ErrorCode::invalid_argument)) co_return revocation;
+  Result<size_t> revocation = co_await apply_known_revocations(session, cluster_file.coordinators);
+  if (revocation.has_error(ErrorCode::invalid_argument)) co_return revocation.to_status();
+  options->has_applied_revocations = revocation.is_ok() && *revocation > 0;
   const RecoverOutcome outcome =
       co_await run_recover_procedure(session.transport, cluster_file, *options, print_output);
   if (outcome.new_cluster_file.has_value()) {
@@ -91,7 +92,7 @@ Task<Status> recover_cluster(ClusterSession& session, const RecoverArguments& ar
   if (!revocation.is_ok() && (outcome.is_applied || outcome.status.is_ok()))
     revocation = co_await apply_known_revocations(session, current_file.coordinators);
   if (outcome.is_applied) co_await print_recovered_tenants(session, current_file);
-  co_return outcome.status.is_ok() ? revocation : outcome.status;
+  co_return outcome.status.is_ok() ? revocation.to_status() : outcome.status;
 }
 
 }  // namespace

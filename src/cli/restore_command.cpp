@@ -59,9 +59,10 @@ Task<Status> apply_revocations(ClusterSession& session, const backup::StoreAcces
     CIRRUS_CO_RETURN_IF_ERROR(
         check_unused({id}, listing->nodes, /*should_ignore_silent_nodes=*/true));
   }
-  co_return co_await apply_known_revocations(session,
-                                             session.discovery.get_cluster_file().coordinators,
-                                             {revocations->ids.begin(), revocations->ids.end()});
+  const Result<size_t> applied_count =
+      co_await apply_known_revocations(session, session.discovery.get_cluster_file().coordinators,
+                                       {revocations->ids.begin(), revocations->ids.end()});
+  co_return applied_count.to_status();
 }
 
 Task<Status> run_restore(ClusterSession& session, Database& database, RestoreRequest request) {

@@ -77,6 +77,7 @@ def test_forced_recovery_from_an_old_log_keeps_the_newer_rows(
             assert "nothing has changed" in refusal.stderr
             options = ["--accept-plan", *re.findall(r"^Plan (\w+):", listing.stdout, re.MULTILINE)]
         output = cluster.run("recover", *options).stdout
+        assert "Every change feed starts again" in output
         cluster.wait_until_healthy()
     finally:
         restart.communicate(timeout=120)

@@ -95,7 +95,9 @@ def test_recover_applies_the_revoked_file(cluster, tmp_path):
     cluster.start_nodes(*NODE_INDEXES)
 
     def accept_plan():
-        plan = re.search(r"--accept-plan (\w+)", cluster.run("recover", check=False).stdout)
+        listing = cluster.run("recover", check=False)
+        assert "Applied" not in listing.stdout or "nothing has changed" not in listing.stderr
+        plan = re.search(r"--accept-plan (\w+)", listing.stdout)
         return (
             plan and cluster.run("recover", "--accept-plan", plan[1], check=False).returncode == 0
         )

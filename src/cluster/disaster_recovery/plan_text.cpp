@@ -1,6 +1,8 @@
 #include "cluster/disaster_recovery/plan_text.h"
 
+#include <algorithm>
 #include <cmath>
+#include <set>
 
 namespace cirrus {
 namespace {
@@ -17,6 +19,23 @@ std::string describe_rows(const LostRows& rows) {
   return fmt::format("The newest copy, on {}, lacks any commits of the last {:.3f} s",
                      rows.best_copy->to_string(),
                      static_cast<double>(*rows.missing_version_count) / kVersionsPerSecond);
+}
+
+struct TenantGroup {
+  std::string description;
+  std::set<Bytes> tenants;
+};
+
+// Merges the parts that have the same description, in the order of their first occurrence.
+std::vector<TenantGroup> group_tenants(const std::vector<LostRows>& parts) {
+  std::vector<TenantGroup> groups;
+  for (const LostRows& rows : parts) {
+    const std::string description = describe_rows(rows);
+    auto group = std::ranges::find(groups, description, &TenantGroup::description);
+    if (group == groups.end()) group = groups.insert(group, {description});
+    group->tenants.insert(rows.tenants.begin(), rows.tenants.end());
+  }
+  return groups;
 }
 
 // Requires: `loss.last_kept_version` is set.
@@ -48,9 +67,9 @@ std::string format_loss(const LossReport& loss) {
                       "lack the commits of up to {:.0f} s before that, or more if they lagged.\n",
                       std::ceil(to_seconds(*loss.max_unpersisted_duration)));
   }
-  for (const LostRows& rows : loss.parts) {
-    text += fmt::format("  {}. Affected tenants: {}\n", describe_rows(rows), rows.tenants.size());
-    for (const Bytes& name : rows.tenants) text += fmt::format("    {}\n", escape_bytes(name));
+  for (const auto& [description, tenants] : group_tenants(loss.parts)) {
+    text += fmt::format("  {}. Affected tenants: {}\n", description, tenants.size());
+    for (const Bytes& name : tenants) text += fmt::format("    {}\n", escape_bytes(name));
   }
   for (const Bytes& name : loss.added_tenants) {
     text += fmt::format(
@@ -120,6 +139,7 @@ std::string format_plan(const RecoveryPlan& plan) {
                         source.range_count);
   }
   if (plan.losses.empty()) text += "  This gives up no commit.\n";
+  text += "  Every change feed starts again, which discards its unread changes.\n";
   for (const LossReport& loss : plan.losses) text += format_loss(loss);
   return text;
 }

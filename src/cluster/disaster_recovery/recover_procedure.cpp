@@ -121,10 +121,21 @@ class RecoverProcedure {
     co_return Status();
   }
 
-  static Error make_missing_flag_error() {
+  bool has_changed_state() const {
+    return options_.has_applied_revocations || outcome_.new_cluster_file.has_value() ||
+           outcome_.is_applied;
+  }
+
+  // Returns the subject of "has changed" for a command that ends without an accepted plan.
+  std::string_view describe_unchanged_state() const {
+    return has_changed_state() ? "nothing else" : "nothing";
+  }
+
+  Error make_missing_flag_error() const {
     return make_error(ErrorCode::invalid_argument,
-                      "nothing has changed; proceeding loses the acknowledged commits that only "
-                      "absent disks hold, so start their nodes, or pass --accept-data-loss");
+                      "{} has changed; proceeding loses the acknowledged commits that only "
+                      "absent disks hold, so start their nodes, or pass --accept-data-loss",
+                      describe_unchanged_state());
   }
 
   Task<Result<bool>> check_need_for_plan() {
@@ -187,7 +198,8 @@ class RecoverProcedure {
       if (get_time() >= deadline) {
         if (plan->state != PlanState::collecting) co_return plan;
         co_return make_error(ErrorCode::unavailable,
-                             "nothing has changed, because the plan is waiting for {}", reason);
+                             "{} has changed, because the plan is waiting for {}",
+                             describe_unchanged_state(), reason);
       }
       if (std::exchange(last_reason, reason) != reason)
         write_output_(fmt::format("The plan is waiting for {}.\n", reason));
@@ -239,8 +251,8 @@ class RecoverProcedure {
     } else if (options_.accepted_plan.has_value()) {
       return make_error(
           ErrorCode::operation_failed,
-          "nothing has changed, because the disks now give plan {:08x} and not plan {:08x}",
-          plan.id, *options_.accepted_plan);
+          "{} has changed, because the disks now give plan {:08x} and not plan {:08x}",
+          describe_unchanged_state(), plan.id, *options_.accepted_plan);
     } else if (!options_.is_data_loss_accepted) {
       write_output_(
           fmt::format("To apply this plan with all its losses, run\n  cirruskv recover{} "
@@ -249,10 +261,11 @@ class RecoverProcedure {
       return make_missing_flag_error();
     }
     if (plan.find_unaccepted_loss(ids) == nullptr) return ids;
-    write_output_(
-        "Nothing has changed. Start the nodes with the current logs, or start those with newer "
-        "copies and repeat this command. " +
-        format_acceptance_advice(plan, may_omit_log_groups_));
+    write_output_(fmt::format(
+        "{} has changed. Start the nodes with the current logs, or start those with newer "
+        "copies and repeat this command. {}",
+        has_changed_state() ? "Nothing else" : "Nothing",
+        format_acceptance_advice(plan, may_omit_log_groups_)));
     return make_decision_error();
   }
 

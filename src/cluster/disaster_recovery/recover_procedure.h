@@ -14,10 +14,11 @@
 namespace cirrus {
 
 struct RecoverOptions {
-  bool is_data_loss_accepted = false;   // --accept-data-loss
-  bool may_omit_log_groups = false;     // --without-logs
-  std::vector<LossId> accepted_losses;  // --accept-loss
-  std::optional<PlanId> accepted_plan;  // --accept-plan
+  bool is_data_loss_accepted = false;    // --accept-data-loss
+  bool may_omit_log_groups = false;      // --without-logs
+  std::vector<LossId> accepted_losses;   // --accept-loss
+  std::optional<PlanId> accepted_plan;   // --accept-plan
+  bool has_applied_revocations = false;  // Whether the command has changed the cluster already.
 };
 
 struct RecoverOutcome {

@@ -39,5 +39,13 @@ TEST_P(UnpersistedCommits, AreWithinTheBoundThatThePlanStates) {
 
 INSTANTIATE_TEST_SUITE_P(Durations, UnpersistedCommits, testing::Values(45, 52, 59, 66, 73));
 
+TEST(PlanText, MergesThePartsOfALossThatHaveTheSameDescription) {
+  const Address copy{"node", 1};
+  const std::string text = format_loss(
+      {.parts = {{copy, std::nullopt, {"a", "b"}}, {}, {copy, std::nullopt, {"b", "c"}}}});
+  EXPECT_EQ(text.find("unknown age"), text.rfind("unknown age")) << text;
+  EXPECT_NE(text.find("Affected tenants: 3\n    a\n    b\n    c\n"), std::string::npos) << text;
+}
+
 }  // namespace
 }  // namespace cirrus::simulator
