@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options with their measu
 - [Availability zones](availability-zones.md)
 - [Log groups in one availability zone](confined-log-groups.md)
 - [Limits of detecting a lost history](limits-of-lost-history.md)
+- [Suspected losses that were examined](leads-of-losses.md)
 - [Limits of revocations](revocation-limits.md)
 - [Coordinators and the election](coordinators.md)
 - [Failure detection](failure-detection.md)

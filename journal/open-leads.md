@@ -11,33 +11,27 @@ otherwise. Paths are below `src/`.
 | On the fleet, the loss of an availability zone saturated 13 storage machines with abandoned TLS handshakes. Two recoveries there were for links that worked again within 0.1 s. | Both were [seen](where-the-time-goes.md#third-run-commit-448877ee), and have no reproducer yet. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | [Fixed](bugs/bug-replaced-file-is-zeroed-on-ext4-writeback.md), unless the process is also killed between the rename and the directory sync. |
-| At the connection limit, with administrators above their reserve, `status` says that no node answers (seen). | The message should name the limit. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
 
 ## Leads of the testers of 0.5.0
 
 - If the only commit proxy's machine drops new connections, new clients time out (seen). A controller that cannot connect to a log may never trim it.
-- `make_lease_context` may combine an old read version with a newer view, and expire a restore's lease early.
-- A writer that is killed leaves a `.tmp` file in a backup directory for good (seen).
-- Transient read errors of the newest manifest may shorten a restore. `backup start` of 0.4.0 still resets a retention (seen).
-- With the logs and one table lost, a plan removed the empty tenants, and listed that (seen once).
-- A plan-only `recover` applies revocations, but prints "nothing has changed". A restore of snapshots ignores ids that only the backup has.
+- A new backup manager that cannot read the newest manifest [gives up its restore points](leads-of-losses.md). `backup start` of 0.4.0 still resets a retention (seen).
+- A restore of snapshots ignores ids that only the backup has.
 - After a restart of all nodes, a quiet team reads up to 35 s of other teams' log. Two of nine runs on saturated cores stopped for 5.6 s (seen).
 - A rebuild's spool can exhaust a log's disk if they share it.
 - With two coordinators stalled for 0.9 s at a time, no commit with a time to live succeeded (seen once, before the last clock fixes). Long expiring keys may starve fetches through `has_deadline_backlog`.
-- A negative cluster time may result if a `wall_offset` is stored and all clocks reboot to 1970. A client that is frozen for over 10 minutes may get 1022 after a lost reply.
+- A client that is frozen for over 10 minutes may get 1022 after a lost reply.
 - A growth restriction can cancel a half-finished evacuation that uses the margin. The choice of the team to evacuate ignores space. A compaction above a disk's reserve briefly makes its team full.
-- Retention's confirmation can expire while `check_identity` stalls before a deletion. The mock S3 servers of the scripts ignore `start-after`.
-- A lossless `recover` discards all unread feed changes, and its plan does not say so. A client that is opened with a connection string stores no incarnation, and logs no warning.
-- `maintenance` once advised `recover --accept-data-loss` during an ordinary restart of three zones (seen). A storage node behind 8 Mbit/s did not catch up with a burst of 5 MB in 30 s (seen).
+- The mock S3 servers of the scripts ignore `start-after`.
+- A client that is opened with a connection string stores no incarnation, and logs no warning.
+- A storage node behind 8 Mbit/s did not catch up with a burst of 5 MB in 30 s (seen).
 - A blocked connection together with a restart of the controller stopped commits for 5.1 s in 1 of 72 simulated runs. The fleet's recovery for a resolver that seemed silent is not explained.
 - Once, at a load average near 60, `status` said `NOT fully replicated` within 0.3 s after it had said `fully replicated`, just after a generation retired. The problem's text was lost, and 12 tries
   did not repeat it. `test_cluster_spreads_after_a_restart_with_labels` assumed that two calls agree; it now checks the text of a call that reports full replication. No second model has reviewed that.
 - After five partitions, three commit proxies stayed on two of seven stateless nodes for over 65 s (seen once). Growth of the proxy counts waits while the larger placement has a higher penalty sum.
-- An unmarked copy inherits the backup's `store_id`, so `is_own_backup` may be true there.
 - A spill file that is missing, cut at a frame boundary or damaged in its first header looks like a trim on that replica. No seed among 400 reached a spill.
 - A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
-- No test covers a truncated object in a store that lists no sizes.
 
 ## Failing seeds
 
@@ -81,7 +75,6 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | Revoked servers at most coordinators' addresses win a dispute about revocations. A node logs `connection_refused` for every attempt of a peer: 76 lines a second beside two nodes of 0.3.0 (seen). |
 | | A resumed machine that is itself the controller was not tried. No recorded run moved a resolver boundary. |
 | | An old sole coordinator that is no longer a member needs a restart with the current cluster file. |
-| | `recover` can print many identical lines about a copy of unknown age for one loss (seen). |
 | | With old logs of an earlier generation, `recover --without-logs` named at most one of six affected tenants, with its warning that the list may be incomplete (seen twice). |
 | | After `force-coordinators` on one of three machines, a log that never restarted can count as restarted, so `status` asks for `recover` (seen). `may_have_resumed_from_snapshot` probably counts a new node with a peer's view. |
 | | Coordinators that ran during a restore refuse the new generation until they restart, and `status` then shows only `history_diverged`. |
