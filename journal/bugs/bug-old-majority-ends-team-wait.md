@@ -8,5 +8,5 @@
   After an ordinary power loss no mark exceeds the logs, because every log has synced a committed version.
 - **Rejected, by reasoning:** a periodic write of the register or the identity, which adds syncs; and counting marks in every plan, which would make the staggered snapshots of a marked restore need an id.
 - **Tests:** `AbsentTeam.CommitMarks*`, three of which were the expected failures `OldMajorityKnownIssue.*`, and `AbsentTeam.PlanAfterCommitMarksNeedsTheIdOfTheLoss`. `AbsentTeam.PowerLoss*` still resume unattended.
-- **Cost:** No further write; one read at a node's start, and one field in each report. Unmarked snapshots of a running cluster now wait for `recover` if any node's is later than the logs', not only a storage node's.
+- **Cost:** No further write; one read at a node's start, and one field in each report of a restarted node. Unmarked snapshots of a running cluster now wait for `recover` if any node's is later than the logs', not only a storage node's.
 - **Still open:** [No running disk is newer than the logs](../limits-of-lost-history.md#old-logs-and-absent-members).

@@ -348,7 +348,7 @@ class Node {
     report.committed_point = witness_.get_committed_point();
     report.has_seen_running_generation = witness_.has_seen_running_generation();
     report.boot_generation = boot_generation_;
-    report.commit_mark = commit_mark_;
+    if (commit_mark_.version > 0) report.commit_mark = commit_mark_;
     if (controller_host_.has_value()) {
       report.unfinished_recovery = controller_host_->find_unfinished_recovery();
     }

@@ -178,7 +178,8 @@ struct NodeReport {
   GenerationId boot_generation = 0;  // `newest_generation` when the process started.
   std::optional<UnfinishedRecovery> unfinished_recovery;  // Of this process's last term.
   std::optional<HistoryEvidence> history_evidence;        // As on the node's disk.
-  HistoryPoint commit_mark;  // What the disk had at the start of the process; see CommitMark.
+  // What the disk had at the start of the process; see CommitMark.
+  std::optional<HistoryPoint> commit_mark;
   CIRRUS_FIELDS((1, node), (2, boot_id), (3, capabilities), (4, process_id), (5, data_directory),
                 (6, credential_id), (7, is_stopping), (25, is_link_slow), (8, instance_id),
                 (9, newest_generation), (10, view_id), (11, roles), (12, storage), (13, disk_space),

@@ -170,7 +170,9 @@ TEST_F(AbsentTeam, CommitMarksOutlastRestartsDuringTheWait) {
 
 TEST_F(AbsentTeam, PlanAfterCommitMarksNeedsTheIdOfTheLoss) {
   restart_with_old_members(2, 0s);
-  EXPECT_EQ(describe(run_recover()), "operation_failed");
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, false));
+  EXPECT_NE(plan.find_unaccepted_loss({}), nullptr);
+  EXPECT_GT(plan.losses.back().last_committed_version, plan.newest_version);
 }
 
 using OldMajorityKnownIssue = AbsentTeam;

@@ -53,7 +53,7 @@ Version find_committed_version(const NodeRegistry& registry, const Generation& g
 Version find_marked_version(const NodeRegistry& registry, const Generation& generation) {
   Version version = 0;
   for (const auto& [id, record] : registry.get_records()) {
-    const HistoryPoint& mark = record.report.commit_mark;
+    const HistoryPoint mark = record.report.commit_mark.value_or(HistoryPoint());
     if (mark.timeline == generation.start_version) version = std::max(version, mark.version);
   }
   return version;
