@@ -30,7 +30,6 @@ otherwise. Paths are below `src/`.
 - Once, at a load average near 60, `status` said `NOT fully replicated` within 0.3 s after it had said `fully replicated`, just after a generation retired. The problem's text was lost, and 12 tries
   did not repeat it. `test_cluster_spreads_after_a_restart_with_labels` assumed that two calls agree; it now checks the text of a call that reports full replication. No second model has reviewed that.
 - After five partitions, three commit proxies stayed on two of seven stateless nodes for over 65 s (seen once). Growth of the proxy counts waits while the larger placement has a higher penalty sum.
-- A spill file that is missing, cut at a frame boundary or damaged in its first header looks like a trim on that replica. No seed among 400 reached a spill.
 - A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
 
 ## Failing seeds

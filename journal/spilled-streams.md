@@ -17,7 +17,7 @@ With it all succeeded, and the team returned with its last commit after a restar
 
 ## Limits
 
-- None of 400 random seeds reached a spill, so only scripted tests cover it.
+- Among random seeds, only those with the script `two_members_paused` reach a spill.
 - The last segment of each ended generation stays until the team returns, and so does that generation's entry in the register.
 - Nothing verifies a spill file before it is read. A damaged frame fails the read, which moves to another replica. A lost file, a cut at a frame boundary or a damaged first header looks like a trim on that replica.
 - It does not shrink [a retired log](bugs/bug-absent-team-keeps-log-space-low.md) that awaits an absent team's confirmation.

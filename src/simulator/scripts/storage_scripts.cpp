@@ -146,10 +146,36 @@ std::optional<TeamId> try_pause_two_members(FaultContext& context) {
   return id;
 }
 
+// Keeps the free space of a log's disk between the limits at which the logs spill the streams of
+// absent teams, and at which they pause writes.
+void run_with_short_log_space(FaultContext& context, Duration duration) {
+  constexpr uint64_t kLogSizeFactor = 5;
+  const ProcessList logs = context.find_roles(RoleKind::log);
+  Process& log = *context.random.draw_element(logs);
+  DiskDevice& device = log.get_device();
+  const auto limit_capacity = [&] {
+    uint64_t log_bytes = 0;
+    for (const auto& [id, report] : context.snapshot.reports) {
+      if (report.node.address != log.get_address()) continue;
+      for (const RoleHealth& role : report.roles) log_bytes += role.reclaimable_bytes;
+    }
+    // The reserve is a tenth of the capacity.
+    device.capacity_bytes = (device.image.get_used_bytes() + kLogSizeFactor * log_bytes) * 10 / 9;
+    return false;
+  };
+  FileContent& filler = (*device.image.create("filler", false))->content;
+  filler.resize(96 * kMebibyte);
+  filler.sync();
+  poll_snapshot(context, limit_capacity, duration, 100ms);
+  device.capacity_bytes = DiskDevice::kDefaultCapacityBytes;
+  device.image.remove("filler");
+}
+
 // The logs must keep what two members of a team lack, for longer than they wait for one.
 bool pause_two_members(FaultContext& context, Violations& /*violations*/) {
   if (!try_pause_two_members(context).has_value()) return false;
   context.world.run_for(context.cluster.get_options().roles.distributor->trim_hold_timeout + 2s);
+  if (context.random.draw_boolean()) run_with_short_log_space(context, 8s);
   return true;
 }
 

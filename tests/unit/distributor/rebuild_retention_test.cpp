@@ -132,6 +132,24 @@ class AbsentTeamInTheLogs : public SlowRebuild {
     EXPECT_EQ(checkpoint_count_, 0);
   }
 
+  // Returns their number.
+  static int remove_spill_files(Process& node) {
+    SimulatedFileSystem file_system(node.get_device());
+    int file_count = 0;
+    const std::vector<std::string> log_names = *file_system.list_directory("logs");
+    for (const std::string& log_name : log_names) {
+      const std::string directory = "logs/" + log_name;
+      const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+      if (!names.is_ok()) continue;
+      for (const std::string& name : *names) {
+        if (!name.starts_with("spill-")) continue;
+        EXPECT_TRUE(file_system.remove_recursively(fmt::format("{}/{}", directory, name)).is_ok());
+        ++file_count;
+      }
+    }
+    return file_count;
+  }
+
   Bytes tenant_;
 };
 
@@ -139,6 +157,25 @@ TEST_F(AbsentTeamInTheLogs, RefusesNoWriteOfOtherTeamsAndCatchesUp) {
   stop_other_team();
   ASSERT_EQ(describe(write_rows_for(400s)), "ok");
   expect_team_catches_up();
+}
+
+// To the members, the only running log seems to have trimmed their stream.
+TEST_F(AbsentTeamInTheLogs, CatchesUpFromTheOnlyLogThatHasKeptItsSpillFiles) {
+  stop_other_team();
+  ASSERT_EQ(describe(write_rows_for(150s)), "ok");
+  const ProcessList logs = cluster_.find_roles(RoleKind::log);
+  for (Process* node : {logs.at(0), logs.at(1)}) {
+    node->crash();
+    ASSERT_GT(remove_spill_files(*node), 0);
+    node->restart();
+  }
+  cluster_.get_world().run_for(10s);
+  logs.at(2)->crash();
+  for (Process* node : members_) node->restart();
+  cluster_.get_world().run_for(120s);
+  logs.at(2)->restart();
+  ASSERT_EQ(describe(cluster_.wait_until_fully_replicated(300s)), "ok");
+  EXPECT_EQ(*cluster_.run(read_key(cluster_.get_database(), tenant_, "0")), "new");
 }
 
 TEST_F(AbsentTeamInTheLogs, CatchesUpAfterAPowerLossOfAllLogs) {
