@@ -19,4 +19,6 @@ A proxy that ignores the field conflicts with every name, as before.
 
 **Still open.** Constant changes of names that the transaction does read, such as creations during a listing of the whole map, starve
 it (`TenantMapKnownIssue.CreationsStarveAWriterThatReadsTheirNames`). Those conflicts are real, so a fix must delay the tenant changes:
-the distributor would need reservations of names, like the sequencer's of keys. That was not attempted. A snapshot read avoids it.
+the distributor would need reservations of names, like the sequencer's of keys. That was not attempted: it needs a new request, and a fault in it
+would delay every tenant's creation, whereas the bug affects only an administrator's transaction. A reservation of the writer's whole tenant
+would not help, because tenant changes write none of its keys. A snapshot read avoids it.

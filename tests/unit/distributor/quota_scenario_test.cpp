@@ -382,23 +382,39 @@ Task<Status> read_fifty_keys(Transaction& transaction) {
   co_return Status();
 }
 
-TEST_F(QuotaScenario, TransactionsOfManyProcessesFinishAtTheReadQuota) {
-  std::vector<int> finished_counts(60);
-  start();
-  set_quota({.reads_per_second = 100});
-  run_for(1s);
-  for (size_t index = 0; index < finished_counts.size(); ++index) {
-    Process& process = cluster->get_world().add_process(fmt::format("reader-{}", index));
-    process.spawn(repeat_read_transactions(cluster->open_database(process), finished_counts[index],
-                                           read_fifty_keys));
+class SharedReadQuota : public QuotaScenario {
+ protected:
+  // Returns the finished transactions of each of 60 processes. The quota permits two a second.
+  std::vector<int> run_readers(Duration duration) {
+    std::vector<int> finished_counts(60);
+    start();
+    set_quota({.reads_per_second = 100});
+    run_for(1s);
+    for (size_t index = 0; index < finished_counts.size(); ++index) {
+      Process& process = cluster->get_world().add_process(fmt::format("reader-{}", index));
+      process.spawn(repeat_read_transactions(cluster->open_database(process),
+                                             finished_counts[index], read_fifty_keys));
+    }
+    run_for(duration);
+    cluster.reset();
+    return finished_counts;
   }
-  run_for(120s);
-  cluster.reset();
-  // The quota permits 240. About six processes can run at once, so the others must get turns.
+};
+
+TEST_F(SharedReadQuota, TransactionsOfManyProcessesFinish) {
+  const std::vector<int> finished_counts = run_readers(120s);
   const int total_count = std::reduce(finished_counts.begin(), finished_counts.end());
   EXPECT_GT(total_count, 100);
   EXPECT_LE(total_count, 240);
+  // About six processes can run at once, so others must get turns.
   EXPECT_GE(std::ranges::count_if(finished_counts, [](int count) { return count > 0; }), 12);
+}
+
+using SharedReadQuotaKnownIssue = SharedReadQuota;
+
+// With equal turns, each process would finish about one transaction.
+TEST_F(SharedReadQuotaKnownIssue, MostProcessesGetNoTurn) {
+  EXPECT_GT(std::ranges::count(run_readers(40s), 0), 30);
 }
 
 Task<Status> scan_rows(Transaction& transaction) {
