@@ -198,6 +198,48 @@ Task<Status> claim_or_wait(Attempt& attempt, KeyRange& unscanned, RangeOptions l
   co_return co_await claim_rows(attempt, unscanned, limits, 0s);
 }
 
+KeyRange get_scanned_part(const KeyRange& range, const KeyRange& unscanned, bool is_reverse) {
+  return is_reverse ? KeyRange{unscanned.end, range.end} : KeyRange{range.begin, unscanned.begin};
+}
+
+// Removes from `range` the part before the first row that the attempt sees, in scan order.
+Task<Status> skip_to_first_row(Attempt& attempt, KeyRange& range, bool is_reverse,
+                               const WriteSnapshot& writes) {
+  const RangeOptions options{1, 0, is_reverse, Isolation::snapshot};
+  const Result<RangeResult> first = co_await read_range(attempt, range, options, writes);
+  CIRRUS_CO_RETURN_IF_ERROR(first);
+  if (is_reverse) {
+    range.end = first->rows.empty() ? range.begin : get_key_after(first->rows.begin()->key);
+  } else {
+    range.begin = first->rows.empty() ? range.end : Bytes(first->rows.begin()->key);
+  }
+  co_return Status();
+}
+
+// Claims rows of `unscanned` until `keys` reaches the row limit. Each request adds a key, or passes
+// a row that the attempt sees: the node also returns the rows that the attempt has cleared.
+Task<Status> fill_row_limit(Attempt& attempt, KeyRange& unscanned, RangeOptions options,
+                            const WriteSnapshot& writes, std::vector<Bytes>& keys) {
+  const uint32_t row_limit = options.row_limit;
+  for (bool has_added_key = !keys.empty(); keys.size() < row_limit && !unscanned.is_empty();) {
+    if (!has_added_key) {
+      const Status status =
+          co_await skip_to_first_row(attempt, unscanned, options.is_reverse, writes);
+      CIRRUS_CO_RETURN_IF_ERROR(status);
+    }
+    const KeyRange range = unscanned;
+    options.row_limit = row_limit - keys.size();
+    const Status status = co_await claim_rows(attempt, unscanned, options, std::nullopt);
+    const std::vector<Bytes> added_keys = select_claimed_keys(
+        attempt.get_claims(), get_scanned_part(range, unscanned, options.is_reverse), options,
+        writes);
+    keys.insert(keys.end(), added_keys.begin(), added_keys.end());
+    if (!status.is_ok() || unscanned == range) co_return status;
+    has_added_key = !added_keys.empty();
+  }
+  co_return Status();
+}
+
 // Invariant: up to its last row, or in all of `range` without has_more, a result lacks only the
 // stored rows that the node has reported as claimed by others or as removed.
 //
@@ -237,21 +279,13 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
   // Without a claim a read-only consumer would never wait. After any other failure, the plain read
   // below reports the error or replaces the claim.
   if (claim.has_error(ErrorCode::permission_denied)) co_return claim.get_error();
-  KeyRange scanned;
-  std::vector<Bytes> keys;
+  std::vector<Bytes> keys = select_claimed_keys(
+      claims, get_scanned_part(needed, unscanned, options.is_reverse), options, writes);
   // Without a byte limit, a caller may ignore has_more, as asList() of the Java binding does.
-  while (true) {
-    const KeyRange previously_scanned =
-        std::exchange(scanned, options.is_reverse ? KeyRange{unscanned.end, needed.end}
-                                                  : KeyRange{needed.begin, unscanned.begin});
-    keys = select_claimed_keys(claims, scanned, options, writes);
-    if (!claim.is_ok() || options.byte_limit != 0 || keys.size() >= options.row_limit ||
-        unscanned.is_empty() || scanned == previously_scanned) {
-      break;
-    }
-    limits.row_limit = options.row_limit - keys.size();
-    claim = co_await claim_rows(attempt, unscanned, limits, std::nullopt);
+  if (claim.is_ok() && options.byte_limit == 0) {
+    claim = co_await fill_row_limit(attempt, unscanned, options, writes, keys);
   }
+  const KeyRange scanned = get_scanned_part(needed, unscanned, options.is_reverse);
   const bool has_more =
       scanned != range || (options.row_limit != 0 && keys.size() == options.row_limit);
   const auto has_own_write = [&](const Bytes& key) {
@@ -275,15 +309,8 @@ Task<Result<RangeResult>> claim_and_read_rows(Attempt& attempt, KeyRange range,
     } else {
       range.begin = is_full ? get_key_after(keys.back()) : scanned.end;
     }
-    const RangeOptions first_row{1, 0, options.is_reverse, Isolation::snapshot};
-    const Result<RangeResult> next = co_await read_range(attempt, range, first_row, writes);
-    if (!next.is_ok() || next->rows.empty()) co_return next;
-    const BytesView key = next->rows.begin()->key;
-    if (options.is_reverse) {
-      range.end = get_key_after(key);
-    } else {
-      range.begin = key;
-    }
+    const Status status = co_await skip_to_first_row(attempt, range, options.is_reverse, writes);
+    CIRRUS_CO_RETURN_IF_ERROR(status);
     co_return co_await claim_and_read_rows(attempt, std::move(range), options, writes, true);
   }
 

@@ -171,6 +171,21 @@ TEST_F(Claims, AnAttemptsOwnClearsAndClaimsHideNoRow) {
   EXPECT_EQ(read(transaction_, 0), "abcde");
 }
 
+TEST_F(Claims, AReadPassesManyRowsThatItsAttemptHasCleared) {
+  push_numbered_items(0, 20'000);
+  transaction_.clear_range("q/000002", "q/019998");
+  other_.clear_range("q/000003", "q/019997");
+  const auto forward = start_task(read_items(transaction_, 3));
+  ASSERT_EQ(wait_for_outcome(forward, 500ms), "ok");
+  EXPECT_EQ(*forward.get_value(), "000000000001019998");
+  transaction_.reset();
+  world_.run_for(100ms);
+  other_.clear_range("q/019997", "q0");
+  const auto reverse = start_task(read_items(other_, 2, true));
+  ASSERT_EQ(wait_for_outcome(reverse, 500ms), "ok");
+  EXPECT_EQ(*reverse.get_value(), "000002000001");
+}
+
 // The bindings request a further page as the part of the range after its last row.
 TEST_F(Claims, AFurtherPageHasNoRowOfAnotherAttempt) {
   push_items("bdfh");
