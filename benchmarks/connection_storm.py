@@ -53,13 +53,16 @@ class Benchmark:
         environment = os.environ | self.get_environment("administrator")
         return subprocess.check_output(command, env=environment, text=True)
 
+    def list_layout_arguments(self) -> tuple[object, ...]:
+        proxy_count = self.arguments.proxies
+        proxies = ("--commit-proxies", proxy_count, "--read-version-proxies", proxy_count)
+        return ("--stateless-nodes", 2 * proxy_count + 4, *proxies)
+
     def start_cluster(self, tenants: list[str]) -> None:
         location = ("--directory", self.directory)
         self.cleanup.callback(self.run_command, "local", "stop", *location)
-        proxy_count = self.arguments.proxies
-        proxies = ("--commit-proxies", proxy_count, "--read-version-proxies", proxy_count)
-        nodes = ("--base-port", self.arguments.base_port, "--stateless-nodes", 2 * proxy_count + 4)
-        self.run_command("local", "start", "--tls", *location, *nodes, *proxies)
+        nodes = ("--base-port", self.arguments.base_port, *self.list_layout_arguments())
+        self.run_command("local", "start", "--tls", *location, *nodes)
         self.run_command("tenant", "create", *tenants)
         authority = ("--authority", self.directory / "authority.pem")
         for tenant in tenants:

@@ -38,8 +38,8 @@ Bytes encode_hello_frame(const Hello& hello) {
 
 }  // namespace
 
-Channel::Channel(Runtime& runtime, const TransportOptions& options)
-    : runtime_(runtime), options_(options) {
+Channel::Channel(Runtime& runtime, const TransportOptions& options, RefusalLog& refusal_log)
+    : runtime_(runtime), options_(options), refusal_log_(refusal_log) {
   if (options.make_frame_observer) observer_ = options.make_frame_observer();
 }
 
@@ -68,7 +68,12 @@ size_t Channel::finish_frame(size_t frame_offset, FrameKind kind, uint32_t call_
   has_output_.notify_all();
   const BytesView payload = BytesView(output_).substr(frame_offset + sizeof(FrameHeader));
   if (observer_ != nullptr) observer_->observe_sent({kind, call_id, payload});
-  return payload.size();
+  const size_t payload_size = payload.size();
+  if (is_output_suspended() && kind != FrameKind::ping) {
+    *suspended_frames_ += BytesView(output_).substr(frame_offset);
+    output_.resize(frame_offset);
+  }
+  return payload_size;
 }
 
 void Channel::report_buffer_growth() {
@@ -83,6 +88,26 @@ void Channel::release_empty_buffers() {
   if (output_.empty()) Bytes().swap(output_);
   if (encrypted_ != nullptr) encrypted_->release_empty_buffers();
   reported_buffer_bytes_ = get_buffer_bytes();
+}
+
+void Channel::resume_output() {
+  output_ += *std::exchange(suspended_frames_, std::nullopt);
+  output_deadline_ = Instant::min();
+  has_output_.notify_all();
+}
+
+void Channel::discard_waiting_requests() {
+  CIRRUS_ASSERT(is_output_suspended() || sent_byte_count_ == 0);
+  Bytes& waiting_frames = is_output_suspended() ? *suspended_frames_ : output_;
+  Bytes retained_frames;
+  for (BytesView frames = waiting_frames; !frames.empty();) {
+    FrameHeader header;
+    std::memcpy(&header, frames.data(), sizeof(header));
+    const BytesView frame = frames.substr(0, sizeof(header) + header.payload_size);
+    if (header.kind != FrameKind::request) retained_frames += frame;
+    frames.remove_prefix(frame.size());
+  }
+  waiting_frames = std::move(retained_frames);
 }
 
 void Channel::discard_buffers() {
@@ -270,8 +295,7 @@ Result<size_t> Channel::dispatch_frames(BytesView input) {
 }
 
 void Channel::log_refusal(const Connection& connection, const Error& error) {
-  runtime_.log(Severity::warning, "connection_refused", "peer {}: {}",
-               connection.get_peer_address().to_string(), error.to_string());
+  refusal_log_.record_refusal(connection.get_peer_address(), error);
 }
 
 void Channel::refuse_input(Connection& connection, const Error& error) {

@@ -9,6 +9,7 @@
 #include "base/hash_map.h"
 #include "rpc/authenticator.h"
 #include "rpc/frame.h"
+#include "rpc/refusal_log.h"
 #include "runtime/runtime.h"
 
 namespace cirrus::rpc {
@@ -63,7 +64,8 @@ struct TransportOptions {
   bool requires_current_servers = false;
 
   // A connection with a monitored call or an unanswered frame is pinged after a fifth of this
-  // silence, and closed after all of it. It also bounds connection set-up.
+  // silence. After all of it, also during connection set-up, the calls fail and the connection
+  // closes. See ClientChannel for the exception.
   Duration silence_timeout = 1500ms;
 
   // A client closes a connection that has had no call for between one and two times this duration.
@@ -107,7 +109,7 @@ struct TransportOptions {
 // leave in one write.
 class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsafe_counter> {
  public:
-  Channel(Runtime& runtime, const TransportOptions& options);
+  Channel(Runtime& runtime, const TransportOptions& options, RefusalLog& refusal_log);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   virtual ~Channel() = default;
@@ -172,6 +174,13 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   virtual void handle_partial_frame(bool /*is_new*/) {}
   virtual void handle_buffer_growth(size_t /*byte_count*/) {}
 
+  // Keeps all later frames but pings unsent until resume_output().
+  void suspend_output() { suspended_frames_.emplace(); }
+  void resume_output();
+  bool is_output_suspended() const { return suspended_frames_.has_value(); }
+  // Discards the requests that wait for resume_output(), or else for transfer().
+  void discard_waiting_requests();
+
   // Frees the buffers of a closed channel, which its ReplyHandles may keep alive.
   void discard_buffers();
 
@@ -207,6 +216,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   void report_buffer_growth();
   Task<> close_when_invalid(const PeerConnection& peer, Authenticator& authenticator);
 
+  RefusalLog& refusal_log_;
   std::unique_ptr<FrameObserver> observer_;
   Bytes input_;
   size_t input_size_ = 0;
@@ -217,6 +227,7 @@ class Channel : public boost::intrusive_ref_counter<Channel, boost::thread_unsaf
   size_t sent_byte_count_ = 0;
   uint64_t transferred_byte_count_ = 0;  // In both directions.
   bool has_recent_output_ = false;
+  std::optional<Bytes> suspended_frames_;
   size_t reported_buffer_bytes_ = 0;
   std::optional<Error> close_error_;
   Condition has_incomplete_frame_;

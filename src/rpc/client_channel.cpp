@@ -11,6 +11,7 @@ namespace cirrus::rpc {
 namespace {
 
 constexpr int kChecksPerSilenceTimeout = 5;
+constexpr Duration kSlownessDuration = 60s;
 
 // Returns `delay`, changed by at most a sixth so that it ends at a multiple of a third of it. The
 // timers of all connections then share three wake-ups in each `delay`, which by default are ticks
@@ -140,10 +141,45 @@ Task<> ClientChannel::close_on_address_change(Address address, Address resolved_
                    resolved_address.to_string()));
 }
 
+Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
+  while (true) {
+    co_await wait_for_silence(peer);
+    const Error error = make_error(ErrorCode::connection_failed, "{} was silent for {} s",
+                                   address.to_string(), to_seconds(options_.silence_timeout));
+    if (options_.handshake_gate != nullptr && state_ != ConnectionState::established) {
+      options_.handshake_gate->fail_waiting_handshakes(address, error);
+    }
+    ++silence_timeout_count_;
+    if (!can_stall(peer)) co_return close(error);
+    stall_connection(error);
+  }
+}
+
+// Nodes are few, and their handshakes have priority. A connection without TLS is cheap to replace.
+bool ClientChannel::can_stall(const PeerConnection& peer) const {
+  if (is_node_ || options_.tls == nullptr || peer.socket == nullptr || is_closed()) return false;
+  const bool is_server_slow = runtime_.get_time() < slowness_expiry_;
+  const int max_count = is_server_slow ? kMaxSlowServerTimeoutCount : kMaxSilenceTimeoutCount;
+  return silence_timeout_count_ < max_count && peer.socket->is_link_working();
+}
+
+void ClientChannel::stall_connection(const Error& error) {
+  CIRRUS_PROBE("a client keeps the connection to a silent server");
+  if (state_ != ConnectionState::established) {
+    discard_waiting_requests();
+    return fail_calls(error);
+  }
+  // Ends the server's streams, as a close would. The server ignores the ids of other calls.
+  for (const auto& [call_id, call] : calls_) send_frame(FrameKind::cancel, call_id, uint32_t{0});
+  fail_calls(error);
+  suspend_output();
+  state_ = ConnectionState::handshaking;
+}
+
 // Counts silent checks rather than elapsed time, so that a pause of this process does not look
 // like the silence of every peer. A cancelled call does not end the count: TCP would retransmit its
 // frame after ever longer delays, and hold back all later frames after the link has recovered.
-Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
+Task<> ClientChannel::wait_for_silence(PeerConnection& peer) {
   const auto is_idle = [this] {
     return state_ == ConnectionState::established && monitored_call_count_ == 0 && !is_frame_due_;
   };
@@ -157,6 +193,9 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
     has_peer_progressed_ |=
         std::exchange(peer.has_handshake_input, false) || peer.is_handshake_computing;
     if (std::exchange(has_peer_progressed_, false) || is_idle()) {
+      if (std::exchange(silence_timeout_count_, 0) > 0 || silent_check_count > 1) {
+        slowness_expiry_ = runtime_.get_time() + kSlownessDuration;
+      }
       silent_check_count =
           is_queued ? (1 - kSilenceTimeoutsPerKeepalive) * kChecksPerSilenceTimeout : 0;
     } else if (++silent_check_count == 1) {
@@ -164,16 +203,15 @@ Task<> ClientChannel::monitor_silence(Address address, PeerConnection& peer) {
       expect_frame();
     }
   }
-  const Error error = make_error(ErrorCode::connection_failed, "{} was silent for {} s",
-                                 address.to_string(), to_seconds(options_.silence_timeout));
-  if (options_.handshake_gate != nullptr && state_ != ConnectionState::established) {
-    options_.handshake_gate->fail_waiting_handshakes(address, error);
-  }
-  close(error);
 }
 
 Status ClientChannel::handle_frame(const Frame& frame) {
   is_frame_due_ = false;
+  if (is_output_suspended() && frame.kind != FrameKind::refusal) {
+    state_ = ConnectionState::established;
+    resume_output();
+    expect_frame();
+  }
   if (frame.kind == FrameKind::pong) {
     if (!frame.payload.empty()) send_frame(FrameKind::ping, frame.call_id);
     return {};
@@ -198,14 +236,16 @@ Status ClientChannel::handle_frame(const Frame& frame) {
   return {};
 }
 
-void ClientChannel::handle_close(const Error& error) {
-  // Requests leave only after the hellos. From then on any of them may have been delivered,
-  // unless the server has stated that it delivered none of the unanswered ones.
+void ClientChannel::fail_calls(const Error& error) {
+  // Requests leave only while the connection is established. Any of them may then have been
+  // delivered, unless the server has stated that it delivered none of the unanswered ones.
   const bool was_established = state_ == ConnectionState::established;
   Error call_error = error;
-  if (error.code != ErrorCode::request_not_sent && (was_established || !is_refusal(error))) {
+  const bool is_refused = !was_established && !is_output_suspended() && is_refusal(error);
+  if (error.code != ErrorCode::request_not_sent && !is_refused) {
     call_error.code = was_established ? ErrorCode::connection_failed : ErrorCode::request_not_sent;
   }
+  monitored_call_count_ = 0;
   for (const auto& [call_id, call] : std::exchange(calls_, {})) {
     call->channel_ = nullptr;
     const bool is_masked = call->is_refusal_masked_ && is_refusal(call_error);

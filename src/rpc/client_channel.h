@@ -40,17 +40,29 @@ class PendingCall {
 
 enum class ConnectionState : uint8_t {
   disconnected,  // Also while the peer's machine has not accepted the connection.
-  handshaking,   // It ends after silence_timeout, unless the peer has queued the handshake.
+  // Also during a stall. Calls fail after silence_timeout, unless the peer has queued the
+  // handshake.
+  handshaking,
   established,
 };
 
 // The connection on which this process sends requests to one address.
+//
+// A server whose machine acknowledges the bytes, but which does not answer, may only be overloaded.
+// New TLS handshakes of all its clients would keep it so. A client therefore treats such a silence
+// as a stall: the calls fail, but the connection stays open, and new requests wait for the server's
+// next frame as they would for a handshake.
 class ClientChannel final : public Channel {
  public:
+  // The connection closes after this many silence timeouts, because a TCP proxy acknowledges the
+  // bytes for a dead server too. The second limit applies after a late answer.
+  static constexpr int kMaxSilenceTimeoutCount = 3;
+  static constexpr int kMaxSlowServerTimeoutCount = 20;
+
   // `is_node` says whether this process is a node.
   ClientChannel(Runtime& runtime, const TransportOptions& options, bool is_node,
-                RestoreBinding& restore)
-      : Channel(runtime, options), is_node_(is_node), restore_(restore) {}
+                RestoreBinding& restore, RefusalLog& refusal_log)
+      : Channel(runtime, options, refusal_log), is_node_(is_node), restore_(restore) {}
 
   // Returns the call id to put in the request frame. With `is_refusal_masked`, a refusal of the
   // connection fails `call` with request_not_sent.
@@ -85,6 +97,10 @@ class ClientChannel final : public Channel {
  private:
   Task<> connect_and_transfer(Address address, PeerConnection& peer, Authenticator& authenticator);
   Task<> monitor_silence(Address address, PeerConnection& peer);
+  Task<> wait_for_silence(PeerConnection& peer);
+  bool can_stall(const PeerConnection& peer) const;
+  void stall_connection(const Error& error);
+  void fail_calls(const Error& error);
   FrameKind send_probe(uint32_t probe_id) override {
     send_frame(FrameKind::ping, probe_id);
     return FrameKind::pong;
@@ -93,7 +109,7 @@ class ClientChannel final : public Channel {
   Task<> close_on_address_change(Address address, Address resolved_address);
   bool has_open_calls() const override { return !calls_.empty(); }
   Status handle_frame(const Frame& frame) override;
-  void handle_close(const Error& error) override;
+  void handle_close(const Error& error) override { fail_calls(error); }
 
   bool is_node_;
   RestoreBinding& restore_;
@@ -102,7 +118,9 @@ class ClientChannel final : public Channel {
   HashMap<uint32_t, PendingCall*> calls_;
   uint32_t last_call_id_ = 0;
   size_t monitored_call_count_ = 0;
-  bool is_frame_due_ = false;  // No frame has arrived since the latest expect_frame().
+  bool is_frame_due_ = false;      // No frame has arrived since the latest expect_frame().
+  int silence_timeout_count_ = 0;  // Since the last progress of the server.
+  Instant slowness_expiry_ = Instant::min();  // Until then the server is known to be slow.
   ConnectionState state_ = ConnectionState::disconnected;  // close() does not change it.
   std::optional<Credential> server_credential_;
   bool was_handshake_aborted_ = false;

@@ -57,8 +57,8 @@ struct StreamWindow {
 class ServerChannel final : public Channel {
  public:
   ServerChannel(Runtime& runtime, const TransportOptions& options, const ServiceTable& services,
-                ConnectionLimiter& limiter)
-      : Channel(runtime, options), services_(services), limiter_(limiter) {}
+                ConnectionLimiter& limiter, RefusalLog& refusal_log)
+      : Channel(runtime, options, refusal_log), services_(services), limiter_(limiter) {}
 
   const Principal& get_principal() const { return principal_; }
   uint32_t get_peer_wire_version() const { return peer_wire_version_; }

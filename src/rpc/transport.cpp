@@ -113,7 +113,8 @@ uint64_t Transport::count_packets(ServiceId service) const {
 ClientChannel& Transport::get_channel(const Address& address) {
   boost::intrusive_ptr<ClientChannel>& channel = client_channels_[address];
   if (channel == nullptr || channel->is_closed()) {
-    channel = new ClientChannel(runtime_, options_, local_address_.has_value(), services_.restore);
+    channel = new ClientChannel(runtime_, options_, local_address_.has_value(), services_.restore,
+                                refusal_log_);
     if (get_instance_id() != 0) channel->send_frame(FrameKind::instance, 0, get_instance_id());
     tasks_.spawn(run_client_channel(channel, address));
   }
@@ -122,7 +123,8 @@ ClientChannel& Transport::get_channel(const Address& address) {
 
 Task<> Transport::run_client_channel(boost::intrusive_ptr<ClientChannel> channel, Address address) {
   if (address == local_address_) {
-    const boost::intrusive_ptr server(new ServerChannel(runtime_, options_, services_, *limiter_));
+    const boost::intrusive_ptr server(
+        new ServerChannel(runtime_, options_, services_, *limiter_, refusal_log_));
     co_await race(channel->run_locally(*server), server->run_locally(*channel));
     const Error error = make_error(ErrorCode::connection_failed, "the local channel closed");
     server->close(error);
@@ -157,7 +159,8 @@ Task<> Transport::run_remote_channel(ClientChannel& channel, Address address) {
 }
 
 Task<> Transport::run_server_channel(std::unique_ptr<Connection> connection) {
-  const boost::intrusive_ptr channel(new ServerChannel(runtime_, options_, services_, *limiter_));
+  const boost::intrusive_ptr channel(
+      new ServerChannel(runtime_, options_, services_, *limiter_, refusal_log_));
   co_await channel->run(std::move(connection), authenticator_);
 }
 

@@ -142,6 +142,7 @@ class Transport {
   Runtime& runtime_;
   TransportOptions options_;
   Authenticator authenticator_;
+  RefusalLog refusal_log_{runtime_};
   std::optional<Address> local_address_;
   ServiceTable services_;
   std::unique_ptr<ConnectionLimiter> limiter_;  // Null until listen().

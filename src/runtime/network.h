@@ -24,6 +24,10 @@ class Connection {
 
   virtual Address get_peer_address() const = 0;
 
+  // Whether the peer's machine acknowledges the written bytes without a retransmission. It does
+  // so even if the peer's process is slow or paused.
+  virtual bool is_link_working() const { return false; }
+
   // An accepted connection shares a budget of events for each turn with all others, until this
   // call.
   virtual void raise_priority() {}

@@ -99,6 +99,14 @@ class TcpConnection final : public Connection, EventPoller::Watcher {
 
   Address get_peer_address() const override { return peer_address_; }
 
+  bool is_link_working() const override {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    return getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+           info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits == 0 &&
+           info.tcpi_backoff == 0;
+  }
+
   void raise_priority() override {
     if (has_low_priority_) poller_.raise_priority(socket_.get(), *this);
   }

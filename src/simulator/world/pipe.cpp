@@ -98,8 +98,13 @@ void Pipe::send_segment(BytesView bytes) {
   arrival_time += Duration(1s) * std::ssize(bytes) /
                   std::min(world.get_network().get_bytes_per_second(sender_.process),
                            world.get_network().get_bytes_per_second(receiver_.process));
-  in_flight_.push_back({arrival_time, Bytes(bytes)});
+  in_flight_.push_back({world.get_time(), arrival_time, Bytes(bytes)});
   if (in_flight_.size() == 1) world.get_events().schedule(delivery_, arrival_time);
+}
+
+bool Pipe::is_retransmitting() const {
+  const Duration now = sender_.process.get_world().get_time();
+  return !in_flight_.empty() && now - in_flight_.front().send_time > kMinRetransmissionTimeout;
 }
 
 void Pipe::retransmit() {

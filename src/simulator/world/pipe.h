@@ -40,12 +40,16 @@ class Pipe {
   void send_end_of_stream() { send_segment({}); }
   void drop_in_flight() { in_flight_.clear(); }
 
+  // Whether the oldest segment has missed its first retransmission timeout.
+  bool is_retransmitting() const;
+
   // Retransmits what a partition or an unpowered receiver has held back.
   void retransmit();
 
  private:
   // Empty `bytes` end the stream.
   struct Segment {
+    Duration send_time;
     Duration arrival_time;
     Bytes bytes;
   };

@@ -34,6 +34,11 @@ class SimulatedNetwork::SimulatedConnection final : public Connection {
   Result<size_t> read_some(std::span<char> buffer) override { return input_.read(buffer); }
   Result<size_t> write_some(BytesView bytes) override { return output_.write(bytes); }
   Address get_peer_address() const override { return peer_.get_address(); }
+  bool is_link_working() const override {
+    // The acknowledgments need the reverse route.
+    return socket_.state == Socket::State::open && !output_.is_retransmitting() &&
+           socket_.process.get_world().get_network().can_reach(peer_, socket_.process);
+  }
 
  private:
   Socket& socket_;

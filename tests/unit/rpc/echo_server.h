@@ -53,12 +53,15 @@ class EchoServer {
 
   std::optional<Principal> last_principal;
   std::vector<Responder<Empty>> held_responders;
+  std::vector<Bytes> echoed_texts;
+  size_t open_stream_count = 0;
   size_t flooded_byte_count = 0;
   Future<bool> flood_ended;
 
  private:
   void handle_echo(const EchoRequest& request, Responder<Bytes> responder) {
     last_principal = responder.get_principal();
+    echoed_texts.push_back(request.text.substr(0, 32));
     responder.reply(request.text);
   }
 
@@ -67,7 +70,9 @@ class EchoServer {
   }
 
   Task<> handle_open_stream(OpenStreamRequest /*request*/, StreamWriter<Empty> writer) {
+    ++open_stream_count;
     co_await writer.wait_until_closed();
+    --open_stream_count;
   }
 
   void handle_drop(DropRequest /*request*/, Responder<Empty> /*responder*/) {}
