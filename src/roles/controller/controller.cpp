@@ -141,13 +141,17 @@ class Controller final : public ControllerRole {
                         "most coordinators answer, but other zones cannot connect to this node");
     }
     if (!recovery_) return std::nullopt;
-    if (has_term_committed_ && !recovery_->has_wait_state() && is_own_link_suspect(context_)) {
+    if (has_term_committed_ && !recovery_->has_wait_state() &&
+        is_own_link_suspect(registry_, context_.node)) {
       CIRRUS_PROBE("late heartbeats make a controller suspect its own link");
       return make_error(ErrorCode::unavailable, "the heartbeats of most other zones are late");
     }
     // Each proves that another candidate may have a link that this controller lacks.
     const bool is_unreachable = is_unreachable_from_other_zones();
-    if (registry_.has_relayed_node() || registry_.is_controller_cut_off() || is_unreachable) {
+    const bool lacks_link =
+        (registry_.has_relayed_node() || registry_.is_controller_cut_off()) &&
+        !is_fault_in_other_availability_zone(registry_, store_.get_state(), context_.node);
+    if (lacks_link || is_unreachable) {
       timeout /= kPartitionSpeedup;
     }
     if (recovery_->get_blocked_duration() < timeout) return std::nullopt;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "cluster/disaster_recovery/recovery_planner.h"
+#include "cluster/link_service.h"
 #include "protocol/sequencer_messages.h"
 #include "protocol/zone_label.h"
 #include "roles/controller/failure_detection/link_check.h"
@@ -20,6 +21,9 @@
 
 namespace cirrus::controller {
 namespace {
+
+// Far above any failure timeout, because commits continue meanwhile.
+constexpr Duration kMaxLogDisconnection = 60s;
 
 std::optional<NodeInfo> find_colocated_node(const ClusterView& view, const NodeInfo& controller) {
   std::optional<NodeInfo> colocated_node;
@@ -203,7 +207,8 @@ std::optional<Fault> GenerationSupervisor::record_broken_links(const LinkCheck& 
 Task<> GenerationSupervisor::wait_for_better_placement() {
   for (;;) {
     co_await sleep_until_tick(context_.runtime, context_.options.maintenance_interval);
-    std::optional<Fault> fault = reconciler_.find_recovery_reason(view_);
+    std::optional<Fault> fault = find_disconnected_log();
+    if (!fault) fault = reconciler_.find_recovery_reason(view_);
     if (!fault && context_.store.has_clock_setback()) fault = {"the cluster's time is set back"};
     if (!fault) continue;
     if (fault->is_improvement && !improvements_.is_available(context_.registry.get_clock())) {
@@ -216,6 +221,27 @@ Task<> GenerationSupervisor::wait_for_better_placement() {
     fault_ = std::move(fault);
     co_return;
   }
+}
+
+// A log serves the proxies even if the controller cannot connect to it, but then gets no trim.
+std::optional<Fault> GenerationSupervisor::find_disconnected_log() {
+  const Duration now = context_.registry.get_clock();
+  std::optional<Fault> fault;
+  for (const LogGroup& group : view_.get_generation().log_groups) {
+    for (const NodeInfo& node : list_nodes(group.replicas)) {
+      Duration& time = log_connection_times_.try_emplace(node.id, now).first->second;
+      const rpc::ConnectionState state = context_.transport.get_connection_state(node.address);
+      if (state == rpc::ConnectionState::established) time = now;
+      if (now - time < kMaxLogDisconnection) continue;
+      CIRRUS_PROBE("the controller cannot connect to a serving log");
+      time = now;
+      context_.registry.record_link_fault(node.id);
+      fault =
+          Fault{fmt::format("the controller cannot connect to the log on {}, and so not trim it",
+                            node.address.to_string())};
+    }
+  }
+  return fault;
 }
 
 // A generation that works is not given up for one that cannot be recruited or published.
@@ -275,6 +301,7 @@ Task<Status> GenerationSupervisor::update_register() {
     const Status status = co_await store.claim();
     CIRRUS_CO_RETURN_IF_ERROR(status);
   }
+  const bool is_growth_confirmed = co_await confirm_coordinator_growth();
   ClusterState state = store.begin_change();
   if (state.generations.empty() || state.generations.back().id != view_.get_generation().id) {
     co_return make_error(ErrorCode::generation_ended, "the register has another generation");
@@ -297,7 +324,7 @@ Task<Status> GenerationSupervisor::update_register() {
     if (are_memberships_final()) finish_drains(cluster, state.configuration);
   }
   record_zones(context_.registry, state);
-  update_coordinators(state);
+  update_coordinators(state, is_growth_confirmed);
   if (!store.is_write_needed(state)) co_return Status();
 
   const Status status = co_await store.write(state);
@@ -312,12 +339,33 @@ Task<Status> GenerationSupervisor::update_register() {
   co_return Status();
 }
 
-void GenerationSupervisor::update_coordinators(ClusterState& state) {
+// A new node may be the only replacement of a member that has just failed, and whose last report
+// was delayed. Only an answer to a ping shows that the member has outlived that registration.
+Task<bool> GenerationSupervisor::confirm_coordinator_growth() {
+  const NodeRegistry& registry = context_.registry;
+  const Duration registration_time = registry.get_last_registration_time();
+  // The nodes with which a cluster is created replace none.
+  if (view_.get_generation().begin_version == 0 &&
+      registration_time < context_.options.max_registration_wait) {
+    co_return true;
+  }
+  const ClusterState& state = context_.store.get_state();
+  const std::vector<NodeInfo> members = plan_coordinators(state, registry, context_.options);
+  if (members.size() <= state.coordinators.size()) co_return false;
+  const PingPeersReply pings =
+      co_await ping_peers(context_.transport, members, context_.options.link_check_timeout);
+  co_return std::ranges::none_of(pings.unreachable_peers,
+                                 [&](NodeId node) { return registry.is_alive(node); }) &&
+      registry.get_last_registration_time() == registration_time;
+}
+
+void GenerationSupervisor::update_coordinators(ClusterState& state, bool is_growth_confirmed) {
   const NodeRegistry& registry = context_.registry;
   std::vector<NodeInfo> coordinators = plan_coordinators(state, registry, context_.options);
   if (std::exchange(planned_coordinator_count_, coordinators.size()) != coordinators.size()) {
     coordinator_plan_time_ = registry.get_clock();
   }
+  if (coordinators.size() > state.coordinators.size() && !is_growth_confirmed) return;
   if (can_resize_coordinators(state, registry, coordinators, coordinator_plan_time_)) {
     state.replace_coordinators(std::move(coordinators));
   }

@@ -42,11 +42,13 @@ class GenerationSupervisor {
   Task<> wait_for_other_proxies(std::vector<RoleInstance> read_version_proxies);
   std::optional<Fault> record_broken_links(const LinkCheck& check);
   Task<> wait_for_better_placement();
+  std::optional<Fault> find_disconnected_log();
   Task<bool> check_recovery_is_possible();
   Task<> maintain_view();
   Task<> maintain_register();
   Task<Status> update_register();
-  void update_coordinators(ClusterState& state);
+  Task<bool> confirm_coordinator_growth();
+  void update_coordinators(ClusterState& state, bool is_growth_confirmed);
 
   bool are_memberships_final() const;
   TrimPlan make_trim_plan() const;
@@ -62,6 +64,8 @@ class GenerationSupervisor {
   ClusterView view_;
   FaultDetector detector_;
   std::optional<Fault> fault_;
+  // The registry's clock when each log's node was last connected, or last found disconnected.
+  std::map<NodeId, Duration> log_connection_times_;
   std::set<TeamId> teams_to_suspend_;
   // The metadata at `fenced_delta_version_` has every delta that the sequencer accepted before it
   // knew the view `fenced_view_id_`.

@@ -241,6 +241,53 @@ TEST_F(FailureDetection, RepeatedBriefCutsStopCausingRecoveries) {
   EXPECT_LE(recovery_count, 2);
 }
 
+// Round trips of 8 ms raise the failure timeout to about 320 ms, which is that of a busy fleet.
+class NoisyNetwork : public ClusterFixture {
+ protected:
+  void start_noisy_cluster() {
+    ClusterOptions options = make_separate_role_options();
+    options.world.network = {.min_latency = 3ms, .max_latency = 5ms};
+    start_cluster(options);
+    run_transactions(20s);
+    recovery_count = 0;
+  }
+
+  // The messages that the commit proxies send to one log during `duration` arrive after `delay`.
+  void delay_link(Duration delay, Duration duration) {
+    const Process* log = cluster->find_roles(RoleKind::log).back();
+    for (const Process* proxy : cluster->find_roles(RoleKind::commit_proxy)) {
+      get_network().delay_traffic(*proxy, *log, delay);
+    }
+    get_world().call_after(duration, [this] { get_network().heal(); });
+  }
+};
+
+TEST_F(NoisyNetwork, LinkThatIsSilentOnceCausesNoRecovery) {
+  start_noisy_cluster();
+  for (int round = 0; round < 3; ++round) {
+    delay_link(480ms, 30ms);
+    EXPECT_LT(run_transactions(12s), 1s);
+  }
+  EXPECT_EQ(recovery_count, 0);
+}
+
+TEST_F(NoisyNetwork, LinkThatIsSilentRepeatedlyCausesARecovery) {
+  start_noisy_cluster();
+  for (int round = 0; round < 2; ++round) {
+    delay_link(480ms, 30ms);
+    run_transactions(2s);
+    EXPECT_EQ(recovery_count, round);
+  }
+}
+
+TEST_F(NoisyNetwork, CutLinkIsReplacedAfterTheSecondCheck) {
+  start_noisy_cluster();
+  delay_link(1h, 1h);
+  EXPECT_LT(run_transactions(5s), 1200ms);
+  EXPECT_EQ(recovery_count, 1);
+  check_acknowledged_commits();
+}
+
 Task<Status> write_large_values(Transaction& transaction) {
   for (int index = 0; index < 40; ++index) {
     transaction.set(fmt::format("large/{}", index), Bytes(100'000, 'x'));

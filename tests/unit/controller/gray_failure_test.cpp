@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/controller/cluster_fixture.h"
 
 namespace cirrus::simulator {
@@ -166,6 +168,80 @@ TEST_F(GrayFailure, ControllerThatCannotReachTheLogs) {
   for (const Machine& machine : cluster->get_machines()) log_nodes.push_back(machine.nodes[1]);
   get_network().partition({&cluster->find_role(RoleKind::controller)}, log_nodes);
   expect_stable_service();
+}
+
+TEST_F(GrayFailure, LogToWhichTheControllerCannotConnectIsReplaced) {
+  ClusterOptions options;
+  options.world.network.has_retransmission_backoff = true;
+  options.machines.assign(9, {kStatelessOnly});
+  options.machines.resize(13, {kLogOnly, kStorageOnly});
+  start_cluster(std::move(options));
+  Process& log = cluster->find_role(RoleKind::log);
+  get_network().block_connections({&cluster->find_role(RoleKind::controller)}, {&log});
+  EXPECT_LT(run_transactions(50s), 1s);
+  EXPECT_EQ(recovery_count, 0);
+  EXPECT_LT(run_transactions(100s), 1s);
+  EXPECT_EQ(recovery_count, 1);
+  EXPECT_EQ(std::ranges::count(cluster->find_roles(RoleKind::log), &log), 0);
+  check_acknowledged_commits();
+}
+
+TEST_F(GrayFailure, LogToWhichTheControllerCannotConnectStaysWithoutASpare) {
+  ClusterOptions options;
+  options.world.network.has_retransmission_backoff = true;
+  options.machines.assign(9, {kStatelessOnly});
+  options.machines.resize(12, {kLogOnly, kStorageOnly});
+  start_cluster(std::move(options));
+  get_network().block_connections({&cluster->find_role(RoleKind::controller)},
+                                  {&cluster->find_role(RoleKind::log)});
+  EXPECT_LT(run_transactions(150s), 1s);
+  EXPECT_EQ(recovery_count, 0);
+}
+
+// The reports of the failed coordinator keep arriving after its replacement has registered.
+TEST_F(GrayFailure, DelayedReportsOfADeadCoordinatorDoNotEnlargeTheSet) {
+  start_cluster({.machines = std::vector<MachineLayout>(4, {kAnyRole}),
+                 .coordinator_count = 4,
+                 .configuration = {.spare_storage_count = 0}});
+  run_transactions(10s);
+  ASSERT_EQ(cluster->inspect().view->state.coordinators.size(), 4);
+  Process& controller = cluster->find_role(RoleKind::controller);
+  ProcessList nodes = get_other_nodes({&controller});
+  const auto has_log = [&](const Process* node) { return has_role(*node, RoleKind::log); };
+  Process& node = **std::ranges::min_element(nodes, {}, has_log);
+  for (int step = 1; step <= 8; ++step) {
+    get_network().delay_traffic(node, controller, step * 100ms);
+    get_world().run_for(200ms);
+  }
+  node.pause();
+  cluster->add_machine({kAnyRole});
+  run_transactions(30s);
+  EXPECT_EQ(cluster->inspect().view->state.coordinators.size(), 4);
+}
+
+using GrayFailureKnownIssue = GrayFailure;
+
+Task<Status> write_value(Transaction& transaction) {
+  transaction.set("key", "value");
+  co_return Status();
+}
+
+Task<> commit_until_success(Database& database, bool& has_committed) {
+  const Status status =
+      co_await run_transaction(database, database.get_default_tenant(), write_value);
+  has_committed = status.is_ok();
+}
+
+// The connections that the machine has already accepted keep working, so no link check fails.
+TEST_F(GrayFailureKnownIssue, CommitProxyThatDropsNewConnectionsStays) {
+  Process& proxy = cluster->find_role(RoleKind::commit_proxy);
+  Process& client = get_world().add_process("new-client");
+  get_network().block_connections({&client}, {&proxy});
+  Database& database = cluster->open_database(client);
+  bool has_committed = false;
+  client.spawn(commit_until_success(database, has_committed));
+  run_transactions(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_committed), "has_committed");
 }
 
 // An idle disk shows no stall, so only the recruitment reveals that it hangs.

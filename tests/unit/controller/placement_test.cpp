@@ -75,6 +75,28 @@ TEST_F(PlacementTest, ACommitProxyAvoidsANodeThatLacksTheMetadata) {
   EXPECT_NE(place_proxy(), least_loaded_node);
 }
 
+TEST_F(PlacementTest, OverloadedProxyGetsASecondAlthoughAllNodesHavePenalties) {
+  options.fault_penalty_duration = 480s;
+  add_nodes(6, kStateless);
+  add_nodes(3, kLog);
+  for (auto& [id, report] : reports) {
+    report.node.address.host = fmt::format("10.0.1.{}", id);
+    registry.open_session(report);
+  }
+  start_generation();
+  for (const auto& [id, report] : reports) registry.record_fault(id);
+  const auto is_growth_proposed_within = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+      get_health(view.transaction_roles.commit_proxies.front()).packet_count += 10'000;
+      if (is_recovery_proposed_within(250ms)) return true;
+    }
+    return false;
+  };
+  // The nodes count as just failed for a sixteenth of their penalty.
+  EXPECT_FALSE(is_growth_proposed_within(29s));
+  EXPECT_TRUE(is_growth_proposed_within(20s));
+}
+
 TEST_F(PlacementTest, LogsNeedDistinctZones) {
   for (const char* zone : {"a", "a", "b", "b"}) add_node({}, zone);
   EXPECT_TRUE(place_generation().has_error(ErrorCode::unavailable));

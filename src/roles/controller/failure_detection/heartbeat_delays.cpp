@@ -21,14 +21,13 @@ bool is_observed(const NodeRegistry& registry, const NodeRecord& record) {
 }
 
 // Machines that have failed together send no late heartbeat.
-bool are_most_zones_late(const ControllerContext& context) {
-  const NodeRegistry& registry = context.registry;
+bool are_most_zones_late(const NodeRegistry& registry, const NodeInfo& controller) {
   ZoneViewSet zones;
   ZoneViewSet punctual_zones;
   ZoneViewSet resumed_zones;
   for (const auto& [id, record] : registry.get_records()) {
     const std::string& zone = record.report.node.zone;
-    if (!is_observed(registry, record) || is_same_zone_label(zone, context.node.zone) ||
+    if (!is_observed(registry, record) || is_same_zone_label(zone, controller.zone) ||
         registry.is_in_late_availability_zone(id)) {
       continue;
     }
@@ -39,7 +38,8 @@ bool are_most_zones_late(const ControllerContext& context) {
   return resumed_zones.size() >= kMinLateZoneCount && 2 * punctual_zones.size() < zones.size();
 }
 
-ZoneSet list_late_availability_zones(const NodeRegistry& registry) {
+ZoneSet list_late_availability_zones(const NodeRegistry& registry,
+                                     size_t min_zone_count = kMinLateZoneCount) {
   struct Zones {
     ZoneViewSet all;
     ZoneViewSet punctual;
@@ -57,14 +57,13 @@ ZoneSet list_late_availability_zones(const NodeRegistry& registry) {
   ZoneSet names;
   for (const auto& [name, zones] : availability_zones) {
     const size_t late_count = zones.all.size() - zones.punctual.size();
-    if (late_count >= kMinLateZoneCount && late_count > zones.punctual.size()) names.emplace(name);
+    if (late_count >= min_zone_count && late_count > zones.punctual.size()) names.emplace(name);
   }
   return names;
 }
 
-bool can_serve_without(const ControllerContext& context, const std::string& availability_zone) {
-  const NodeRegistry& registry = context.registry;
-  const ClusterConfiguration& configuration = context.store.get_state().configuration;
+bool can_serve_without(const NodeRegistry& registry, const ClusterConfiguration& configuration,
+                       const NodeInfo& controller, const std::string& availability_zone) {
   ZoneViewSet log_zones;
   for (const auto& [id, record] : registry.get_records()) {
     if (!is_same_zone_label(record.report.node.availability_zone, availability_zone) &&
@@ -72,12 +71,39 @@ bool can_serve_without(const ControllerContext& context, const std::string& avai
       log_zones.insert(record.report.node.zone);
     }
   }
-  return !is_same_zone_label(availability_zone, context.node.availability_zone) &&
+  return !is_same_zone_label(availability_zone, controller.availability_zone) &&
          log_zones.size() >= configuration.replica_count &&
          !registry.has_coordinator_majority(availability_zone);
 }
 
+bool has_punctual_majority(const NodeRegistry& registry) {
+  const std::vector<NodeInfo>& members = registry.get_coordinators();
+  const size_t punctual_count = std::ranges::count_if(members, [&](const NodeInfo& member) {
+    return registry.is_alive(member.id) && is_punctual(registry, *registry.find_node(member.id));
+  });
+  return 2 * punctual_count > members.size();
+}
+
 }  // namespace
+
+bool is_fault_in_other_availability_zone(const NodeRegistry& registry, const ClusterState& state,
+                                         const NodeInfo& controller) {
+  ZoneSet names;
+  for (const auto& [id, record] : registry.get_records()) {
+    if (!is_recent(registry, record.last_report_time)) continue;
+    if (!is_punctual(registry, record) || !registry.is_alive(record))
+      names.insert(record.report.node.availability_zone);
+  }
+  if (names.size() != 1 || names.begin()->empty()) return false;
+  const std::vector<Generation>& generations = state.generations;
+  const auto is_confined = [&](const LogGroup& group) {
+    const std::optional<std::string> name = find_confining_availability_zone(group);
+    return name.has_value() && names.contains(*name);
+  };
+  return !generations.empty() && std::ranges::none_of(generations.back().log_groups, is_confined) &&
+         has_punctual_majority(registry) &&
+         can_serve_without(registry, state.configuration, controller, *names.begin());
+}
 
 bool is_punctual(const NodeRegistry& registry, const NodeRecord& record) {
   return !is_recent(registry, record.last_late_time) &&
@@ -86,15 +112,20 @@ bool is_punctual(const NodeRegistry& registry, const NodeRecord& record) {
 
 void suspect_late_availability_zone(const ControllerContext& context) {
   const ZoneSet names = list_late_availability_zones(context.registry);
-  if (names.size() == 1 && can_serve_without(context, *names.begin())) {
+  if (names.size() == 1 &&
+      can_serve_without(context.registry, context.store.get_state().configuration, context.node,
+                        *names.begin())) {
     context.registry.record_late_availability_zone(*names.begin());
   }
 }
 
-bool is_own_link_suspect(const ControllerContext& context) {
-  const ZoneSet names = list_late_availability_zones(context.registry);
-  return (names.size() > 1 && !names.contains(context.node.availability_zone)) ||
-         are_most_zones_late(context);
+bool is_own_link_suspect(const NodeRegistry& registry, const NodeInfo& controller) {
+  const ZoneSet names = list_late_availability_zones(registry);
+  // An availability zone with only a coordinator is never late by itself.
+  const bool is_witness_late = !names.empty() && !has_punctual_majority(registry) &&
+                               list_late_availability_zones(registry, 1).size() > 1;
+  return ((names.size() > 1 || is_witness_late) && !names.contains(controller.availability_zone)) ||
+         are_most_zones_late(registry, controller);
 }
 
 }  // namespace cirrus::controller

@@ -16,6 +16,9 @@ constexpr Duration kProbeIntervalStep = 5ms;
 // timeout would stay above the growing round trip and never expire. A timely probe of the same node
 // ends the deferral, because the delay was then a pause, and other nodes will have such pauses too.
 constexpr Duration kLateProbeDeferral = 2s;
+// A link that is silent twice within this interval is faulty, even if it answers in between.
+constexpr Duration kConfirmationInterval = 10s;
+constexpr int kNoisyTimeoutFactor = 2;
 
 template <typename Value>
 Value find_maximum(const std::map<NodeId, ProgressReply>& progress, Value ProgressReply::* field) {
@@ -61,6 +64,16 @@ Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
     const bool is_conclusive = !check.broken_links.empty() && !check.may_be_overloaded &&
                                !is_outdated && (has_check_passed || !check.is_caller_suspect);
     if (has_stall_lasted && is_conclusive) {
+      if (needs_confirmation(check)) {
+        CIRRUS_PROBE("a broken link is checked a second time");
+        const auto& [node, peer] = *check.broken_links.begin();
+        context_.runtime.log(Severity::info, "link_silent",
+                             "{} did not answer {} within {} ms; the check is repeated",
+                             peer.address.to_string(), node.address.to_string(),
+                             ping_timeout / 1ms);
+        next_confirmation_time_ = context_.runtime.get_time() + kConfirmationInterval;
+        continue;
+      }
       CIRRUS_PROBE("a link check explains a stall");
       deferral_start_time_ = context_.runtime.get_time() + kLateProbeDeferral;
       count_late_probes([](const LateProbe& /*probe*/) { return true; });
@@ -128,6 +141,14 @@ bool StallMonitor::has_pause_ended(const LinkCheck& check, Instant start_time,
            probe->second.round_trip >= ping_timeout / 2;
   };
   return check.silent_nodes.empty() && std::ranges::all_of(check.broken_links, has_resumed);
+}
+
+// The timeout follows the round trips of the controller's few links. If those are noisy, one of the
+// many links between roles exceeds it now and then, and a recovery takes longer than a second
+// check.
+bool StallMonitor::needs_confirmation(const LinkCheck& check) const {
+  return check.silent_nodes.empty() && context_.runtime.get_time() >= next_confirmation_time_ &&
+         get_timeout() > kNoisyTimeoutFactor * context_.options.min_failure_timeout;
 }
 
 // Without this backoff, a stall that a request causes would end every generation that retries it.

@@ -37,6 +37,7 @@ class StallMonitor {
   void record_round_trip(const NodeInfo& node, Duration round_trip);
   void count_late_probes(absl::FunctionRef<bool(const LateProbe&)> is_due);
   bool has_pause_ended(const LinkCheck& check, Instant start_time, Duration ping_timeout) const;
+  bool needs_confirmation(const LinkCheck& check) const;
   Task<> verify_verdict(NeededLinks links);
 
   Duration get_probe_interval() const;
@@ -47,6 +48,7 @@ class StallMonitor {
   // Late probes count at once just after an election or a verdict, so that a timeout that is too
   // short for the whole network causes no series of recoveries.
   Instant deferral_start_time_;
+  Instant next_confirmation_time_ = Instant::min();
   std::vector<LateProbe> deferred_probes_;
   std::map<NodeId, LateProbe> last_late_probes_;  // Of the nodes that are probed now.
   uint64_t false_alarm_count_ = 0;

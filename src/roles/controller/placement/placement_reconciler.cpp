@@ -98,6 +98,20 @@ bool is_overloaded(const ClusterView& view, const RoleCounts& counts) {
          (counts.has_sequencer_node && !is_sequencer_apart(roles));
 }
 
+// Whether `roles` use a further node that has just failed, or whose link or disk has a fault.
+bool adds_failing_node(const NodeRegistry& registry, const ClusterView& view,
+                       const GenerationRoles& roles) {
+  const std::set<NodeId> used_nodes = list_generation_nodes(view);
+  return std::ranges::any_of(
+      list_roles(roles.log_groups, roles.transaction_roles), [&](const PlacedRole& role) {
+        const NodeId node = role.instance.node.id;
+        const NodeRecord& record = *registry.find_node(node);
+        return !used_nodes.contains(node) &&
+               (registry.has_just_failed(record) || registry.get_link_faults(record).count > 0 ||
+                registry.has_hung_disk(node));
+      });
+}
+
 // The sequencer leaves the nodes of the proxies while they lack CPU time, and returns afterwards.
 bool should_move_sequencer(const TransactionRoles& current, const TransactionRoles& proposed,
                            const RoleCounts& counts, uint32_t busy_node_count) {
@@ -326,8 +340,12 @@ std::optional<Fault> PlacementReconciler::find_recovery_reason(const ClusterView
       differs_from_needed_counts(view, counts) ||
       should_move_sequencer(view.transaction_roles, proposed_roles->transaction_roles, counts,
                             registry_.get_role_demand().get_commit_node_count());
-  const bool is_as_healthy = proposed.get_cost().unfitness <= current.get_cost().unfitness &&
-                             proposed.get_cost().penalty <= current.get_cost().penalty;
+  // Penalties outlast an outage by minutes, and their sum grows with the number of roles.
+  const bool can_ignore_penalties = is_resized && is_overloaded(view, counts) &&
+                                    !adds_failing_node(registry_, view, *proposed_roles);
+  const bool is_as_healthy =
+      proposed.get_cost().unfitness <= current.get_cost().unfitness &&
+      (can_ignore_penalties || proposed.get_cost().penalty <= current.get_cost().penalty);
   // The placement of this generation has already used an earlier snapshot.
   const bool has_new_snapshot = registry_.get_speeds().get_snapshot_time() > start_time_;
   const std::optional<std::string> slowness =
