@@ -26,4 +26,17 @@ The recruiter asserts that the logs that it starts are those that have passed th
 
 ## Cost
 
-With logs in only two availability zones, a partial fault of one costs the two checks, and they may not conclude while its link merely loses packets. That is open: with 40% loss, commits stopped for 8.3 s in a simulated run (`WitnessLayoutKnownIssue.*`). In 100 further simulated runs, 2 gaps exceeded 5 s (5.6 s at most). In both, a controller behind the lossy link kept its term for 3 s, and its successors recruited there again.
+With logs in only two availability zones, a partial fault of one costs the two checks, and they may not conclude while its link merely loses packets. That is open (`WitnessLayoutKnownIssue.*`).
+
+Most long gaps had two other causes: a controller behind the lossy link kept its term for up to 3 s, and a sound one resigned for its missing links, so that its successor was behind the link again.
+The first now also counts a late witness against its own link. The second keeps its term while most coordinators are punctual and all late nodes share one availability zone (`WitnessHeartbeats.*`).
+
+| Simulated, 40% loss | Gaps over 5 s | Longest (s) |
+|---|---|---|
+| Before, 200 seeds | 21 | 10.5 |
+| Both rules, the same seeds | 2 | 5.4 |
+| Before, 80 of them | 10 | 10.5 |
+| Failed try: the controller's own availability zone never counts as late, 80 seeds | 10 | 10.5 |
+| Only the first rule, 80 seeds | 5 | 7.9 |
+
+With both rules, 30% loss gave 5 such gaps in 100 seeds, of up to 8.1 s, so the expected failure now uses that rate. A late availability zone could count as unreachable at once, but flapping would then confine the logs.

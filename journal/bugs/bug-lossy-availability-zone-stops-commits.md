@@ -11,3 +11,7 @@
 
 The script that found it marked connections for `nft`, and the marks outlived each trial. From the second trial on, links of two or three availability zones were lossy.
 The figures above are with a new mark for each trial.
+
+The unchanged script passed its first trial and failed its second in both of two further runs, with gaps of 6.3 and 10.5 s on a loaded machine. From then on, the open connections between every pair of availability zones are lossy,
+so no majority of the coordinators has sound links, and one controller after another resigned. To pass, nodes would have to replace each connection that loses packets. That is not built: it would fail the calls and streams on
+every briefly congested link, and a lost SYN costs 1 s.

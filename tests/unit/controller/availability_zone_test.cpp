@@ -281,7 +281,7 @@ TEST_F(WitnessLayoutKnownIssue, PacketLossStopsCommitsForOverFiveSeconds) {
   for (int seed = 0; seed < 600 && max_gap < 5s; ++seed) {
     SCOPED_TRACE(seed);
     start_layout(seed);
-    get_network().lose_packets(list_members(name), list_outside_processes(), 0.4);
+    get_network().lose_packets(list_members(name), list_outside_processes(), 0.3);
     max_gap = std::max(max_gap, run_transactions(30s));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_gap, 5s), "max_gap");
