@@ -8,14 +8,14 @@ otherwise. Paths are below `src/`.
 | Bug | State |
 |---|---|
 | With a client of 0.2.0, reads of the tenant map add no conflict (seen). | The guarantees require a client of 0.3.0 or later. |
-| On the fleet, the loss of an availability zone saturated 13 storage machines with abandoned TLS handshakes. Two recoveries there were for links that worked again within 0.1 s. | Both were [seen](where-the-time-goes.md#third-run-commit-448877ee), and have no reproducer yet. |
+| A node that is silent for over 4.5 s gets a handshake from each TLS client. | The [benchmark](bugs/bug-slow-node-gets-handshake-storm.md#open) depends on CPU time. Neither that fix nor [the second link check](bugs/bug-link-that-is-silent-once-ends-generation.md) has run on the fleet. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | [Fixed](bugs/bug-replaced-file-is-zeroed-on-ext4-writeback.md), unless the process is also killed between the rename and the directory sync. |
 | Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
 
 ## Leads of the testers of 0.5.0
 
-- If the only commit proxy's machine drops new connections, new clients time out (seen). A controller that cannot connect to a log may never trim it.
+- A log that the controller cannot connect to stays untrimmed if no spare is reachable.
 - A new backup manager that cannot read the newest manifest [gives up its restore points](leads-of-losses.md). `backup start` of 0.4.0 still resets a retention (seen).
 - A restore of snapshots ignores ids that only the backup has.
 - After a restart of all nodes, a quiet team reads up to 35 s of other teams' log. Two of nine runs on saturated cores stopped for 5.6 s (seen).
@@ -29,14 +29,13 @@ otherwise. Paths are below `src/`.
 - A blocked connection together with a restart of the controller stopped commits for 5.1 s in 1 of 72 simulated runs. The fleet's recovery for a resolver that seemed silent is not explained.
 - Once, at a load average near 60, `status` said `NOT fully replicated` within 0.3 s after it had said `fully replicated`, just after a generation retired. The problem's text was lost, and 12 tries
   did not repeat it. `test_cluster_spreads_after_a_restart_with_labels` assumed that two calls agree; it now checks the text of a call that reports full replication. No second model has reviewed that.
-- After five partitions, three commit proxies stayed on two of seven stateless nodes for over 65 s (seen once). Growth of the proxy counts waits while the larger placement has a higher penalty sum.
+- After five partitions, three commit proxies stayed on two of seven stateless nodes for over 65 s (seen once). A penalty outranks contention in the placement.
 - A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
 
 ## Failing seeds
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 202 at 1ff6586a | Four zones stay short of `fully replicated`, with one dead coordinator of five. | A machine failed, and its replacement started 0.25 s later in a new zone, while the controller was stalled. The controller then grew the set to five, probably because it read a queued report of the dead node after the new registration. `can_resize_coordinators` would need a round trip. The documented remedy is to drain the lost node. |
 | 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants its base credit before it knows the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
 
 ## Fixes that no independent model has tried to break
@@ -71,7 +70,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | Recovery | `recovery-plan.md` has the limits of the plan. |
 | | After all disks of a team are replaced by empty ones, `status` calls its members down and does not name `recover`. Beside a coordinator of 0.3.0, it advises `force-coordinators` instead of naming the version (both seen). |
 | | An old disk that lacks a log, with a restart of all nodes, needs `recover` although every node is present (seen; nothing was lost). |
-| | Revoked servers at most coordinators' addresses win a dispute about revocations. A node logs `connection_refused` for every attempt of a peer: 76 lines a second beside two nodes of 0.3.0 (seen). |
+| | Revoked servers at most coordinators' addresses win a dispute about revocations. |
 | | A resumed machine that is itself the controller was not tried. No recorded run moved a resolver boundary. |
 | | An old sole coordinator that is no longer a member needs a restart with the current cluster file. |
 | | With old logs of an earlier generation, `recover --without-logs` named at most one of six affected tenants, with its warning that the list may be incomplete (seen twice). |
