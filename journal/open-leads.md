@@ -103,7 +103,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | A team that was evacuated for a slow disk forms again from the same nodes (seen twice). With over three zones, the planner misses a transfer that avoids its wait. |
 | | A node that was paused through 182 restarts still reported a stranded copy after 15 s (seen once). Damage in sparse tables may overlap across members. |
 | Quotas | Tenant sizes are sampled for at most 250 ms, so those of large tenants may fluctuate. Floods on slow disks were not tried. |
-| | Beside 64 throttled scans, a point read of the same tenant waited over 26 s, as in 0.2.0 (seen). On loaded cores, a clear took up to 19 s to count. |
+| | Under `--reads-per-second`, a point read [has no preference](bugs/bug-point-read-waits-for-throttled-scans.md) over throttled scans: beside 64, it waited up to 9 s (seen). On loaded cores, a clear took up to 19 s to count. |
 | Clients | `verify` applies `--timeout` to each phase and each group of shards, so it can take several times as long. |
 | | Attempts that set a read version or begin with a watch bypass the admission of reads. A queue benchmark with 16,000 clients timed out, also before the read reservations. |
 | | Discarded conflict counts have no age limit, so a job with one attempt every 4.5 s gains a reservation, and blind writes of its key waited up to 4 s (seen once). |

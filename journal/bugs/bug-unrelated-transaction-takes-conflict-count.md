@@ -8,6 +8,7 @@
   a series of provoked conflicts then waited for its own reservations. [That is fixed](bug-inherited-reservation-delays-awaited-write.md).
 - **Tests:** `SharedDatabaseStarvation.*`.
 - **Cost:** a retry without `on_error` that ends without a write does not release its reservation. Writers of those keys wait until that expires, as for a dead holder.
+  In nine alternating runs of `hot-range` on four cores of a loaded machine, the means were 3,573 commits/s before and 3,480 after, with single runs from 2,448 to 5,024.
 
 ## Still open
 

@@ -11,6 +11,6 @@ a longer gap they have no trace of the change.
 **Fix.** None. The manual now states the limit, as `client/watch.h` did, and recommends watching a counter.
 Firing after each such gap would break the promise that a watch fires only for a change. FoundationDB's API reference states the same limit.
 
-**Tests.** None.
+**Tests.** `watch_misses_reverted_change` is the expected failure. A fix needs a stored version for each key, also for a cleared one, which changes the format of every row.
 
 **Cost.** None.
