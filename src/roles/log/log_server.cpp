@@ -134,8 +134,9 @@ void LogServer::handle_trim(const TrimMessage& message) { store_->trim(message);
 Task<Result<LoggedStreams>> LogServer::handle_list_streams(ListStreamsRequest /*request*/) {
   // The index lacks the streams of the frames that it has not read.
   co_await store_->wait_for_verification();
-  if (store_->get_damage().has_value()) co_return LoggedStreams{store_->list_streams()};
-  co_return LoggedStreams{store_->list_streams(), store_->get_trimmed_version(),
+  std::vector<StreamId> streams = co_await store_->list_streams();
+  if (store_->get_damage().has_value()) co_return LoggedStreams{std::move(streams)};
+  co_return LoggedStreams{std::move(streams), store_->get_trimmed_version(),
                           store_->get_durable_version()};
 }
 

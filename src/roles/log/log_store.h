@@ -90,7 +90,8 @@ class LogStore {
     return std::max(known_committed_version_, seen_committed_version_);
   }
   uint64_t get_disk_byte_count() const { return index_.get_byte_count() + spill_.get_byte_count(); }
-  std::vector<StreamId> list_streams() const { return index_.list_streams(); }
+  // Returns the sorted streams of the indexed frames and of the spill files.
+  Task<std::vector<StreamId>> list_streams();
   uint64_t get_spare_byte_count() const { return segments_.get_spare_byte_count(); }
   const SpaceGauge& get_space_gauge() const { return space_gauge_; }
   uint64_t get_sync_count() const { return sync_count_; }

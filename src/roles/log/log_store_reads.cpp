@@ -18,6 +18,14 @@ constexpr Duration kDescriptorRetryDelay = 1s;
 
 }  // namespace
 
+Task<std::vector<StreamId>> LogStore::list_streams() {
+  std::vector<StreamId> streams = co_await spill_.list_streams();
+  std::ranges::copy(index_.list_streams(), std::back_inserter(streams));
+  std::ranges::sort(streams);
+  streams.erase(std::ranges::unique(streams).begin(), streams.end());
+  co_return streams;
+}
+
 Task<Result<EntryPage>> LogStore::read_from_disk(EntryQuery query) {
   const Status status = co_await index_through(query.position);
   if (status.has_error(ErrorCode::stream_trimmed) && query.streams.modulus == 0) {

@@ -46,6 +46,13 @@ uint64_t StreamSpill::get_byte_count() const {
   return byte_count;
 }
 
+Task<std::vector<StreamId>> StreamSpill::list_streams() {
+  co_await wait_until_loaded();
+  std::vector<StreamId> streams;
+  for (const SpillFile& file : files_) std::ranges::copy(file.streams, std::back_inserter(streams));
+  co_return streams;
+}
+
 Version StreamSpill::get_append_version(const std::vector<StreamId>& streams) const {
   const bool can_append =
       !files_.empty() && files_.back().is_appendable && files_.back().streams == streams;

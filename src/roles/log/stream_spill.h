@@ -28,6 +28,9 @@ class StreamSpill {
   bool is_empty() const { return files_.empty() && !is_loading_; }
   uint64_t get_byte_count() const;
 
+  // Returns the streams of all files, unsorted and with repetitions.
+  Task<std::vector<StreamId>> list_streams();
+
   // Returns the version after which append() would continue the last file, or 0.
   Version get_append_version(const std::vector<StreamId>& streams) const;
 

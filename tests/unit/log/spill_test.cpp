@@ -1,5 +1,6 @@
 // A log trims past the streams of absent teams, and keeps their entries in spill files.
 
+#include "protocol/moved_row_messages.h"
 #include "unit/log/log_fixture.h"
 
 namespace cirrus::simulator {
@@ -170,6 +171,18 @@ TEST_F(LogSpill, ServesAHeldStreamWithoutEntries) {
   spill_streams({kEmptyStream});
   nodes_[0].restart();
   expect_complete_stream(start_reader(kEmptyStream, 0), kEmptyStream);
+}
+
+TEST_F(LogSpill, RestartedLogListsAStreamThatOnlyASpillFileHas) {
+  constexpr StreamId kSpilledStream = kOtherStream + 1;
+  commit_record({{kSpilledStream, "entry"}});
+  commit_records(200);
+  spill_streams({kSpilledStream});
+  nodes_[0].restart();
+  world_.run_for(1s);
+  const Result<LoggedStreams> reply = call_log(get_replica(0), ListStreamsRequest{});
+  ASSERT_TRUE(reply.is_ok());
+  EXPECT_EQ(reply->streams, (std::vector{kStream, kOtherStream, kSpilledStream}));
 }
 
 TEST_F(LogSpill, StreamThatIsNoLongerHeldFailsAtTheGap) {
