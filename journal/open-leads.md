@@ -68,7 +68,7 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | Backup | A time within seconds of a failure often has no time sample, so `restore --time` refuses it (17 of 42 such times). See `review-of-backups.md`. No seed restores to a time. |
 | | An export to another tenant's URL names that tenant only by its id (seen). |
 | Recovery | `recovery-plan.md` has the limits of the plan. |
-| | After all disks of a team are replaced by empty ones, `status` calls its members down and does not name `recover`. Beside a coordinator of 0.3.0, it advises `force-coordinators` instead of naming the version (both seen). |
+| | Beside a coordinator of 0.3.0, `status` advises `force-coordinators` instead of naming the version (seen). |
 | | An old disk that lacks a log, with a restart of all nodes, needs `recover` although every node is present (seen; nothing was lost). |
 | | Revoked servers at most coordinators' addresses win a dispute about revocations. |
 | | A resumed machine that is itself the controller was not tried. No recorded run moved a resolver boundary. |

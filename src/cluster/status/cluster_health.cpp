@@ -419,6 +419,22 @@ class HealthAssessment {
     status_.is_available &= is_readable;
     add_problem("Team {} ({} shards) has {} of {} replicas: {}", team.team.id, team.shard_count,
                 copy_count, replica_count, missing);
+    const auto is_replaced = [this](const TeamMember& member) {
+      return has_successor(member.node);
+    };
+    if (!std::ranges::all_of(team.team.members, is_replaced)) return;
+    add_problem(
+        "Other data directories run at the addresses of all members of team {}; restart one with "
+        "its own, or if those are lost for good, run `cirruskv recover`",
+        team.team.id);
+  }
+
+  // Whether `node` is down, and a node with another id runs at its address.
+  bool has_successor(const NodeInfo& node) const {
+    return find_live_report(node.id) == nullptr &&
+           std::ranges::any_of(live_nodes_, [&](const auto& entry) {
+             return entry.second->report.node.address == node.address;
+           });
   }
 
   // A node that joins a team keeps the copy of its former team until its rebuild ends.

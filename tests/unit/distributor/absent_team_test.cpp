@@ -232,6 +232,14 @@ TEST_F(AbsentTeam, OldLogsWaitAndThePlanThenKeepsTheCommitOfTheTeam) {
   expect_full_service();
 }
 
+TEST_F(AbsentTeam, StatusNamesRecoverOnceAllMembersHaveEmptyDisks) {
+  start_cluster(3);
+  members = list_members();
+  replace_disks(members);
+  run_for(20s);
+  expect_advice("all members of team");
+}
+
 TEST_F(AbsentTeam, MemberWithoutItsCopyDoesNotEndTheWait) {
   restart_without_team(/*are_logs_old=*/true);
   ASSERT_TRUE(SimulatedFileSystem(members[1]->get_device()).remove_recursively("storage").is_ok());
