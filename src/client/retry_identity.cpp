@@ -96,7 +96,10 @@ const RetryIdentities::Conflict* RetryIdentities::find_conflict(uint64_t hash,
     const auto [conflict_hash, conflict_time, transaction_id] = *--key;
     if (conflict_hash != hash || start_time - conflict_time > kMaxRetryDelay) break;
     const Conflict& conflict = conflicts_.at(transaction_id);
-    if (!conflict.is_repeated_by_successor()) return &conflict;
+    // Without an equal read, the successor is the likelier retry, also if it is slower.
+    const bool is_reserved = hash == conflict.hashes.read_hash ? conflict.is_repeated_by_successor()
+                                                               : !conflict.successor.expired();
+    if (!is_reserved) return &conflict;
   }
   return nullptr;
 }

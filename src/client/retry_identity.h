@@ -43,7 +43,8 @@ struct AttemptHashes {
 //    successor it is. The read hash stays recorded with a count of 0, so that a retry whose count
 //    an unrelated transaction has taken gets has_repeated_read, and loses no further count.
 //
-// No other transaction takes a discarded conflict whose successor has repeated its first read.
+// No other transaction takes a discarded conflict whose successor has repeated its first read, and
+// rule 3 leaves a conflict to its successor while that exists.
 class RetryIdentities {
  public:
   using HashFunction = std::function<uint64_t()>;

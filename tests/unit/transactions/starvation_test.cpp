@@ -233,6 +233,14 @@ TEST_F(SharedDatabaseStarvation, RetryWithAChangingFirstReadCommitsBesideReaders
   EXPECT_EQ(wait_for_outcome(start_task(commit_with_replaced_transactions(make_plan)), 3s), "ok");
 }
 
+TEST_F(SharedDatabaseStarvation, RetryWithAChangingFirstReadCommitsBesideFasterWriters) {
+  start_load(4, {{"hot"}, 5ms, {"hot"}});
+  const auto make_plan = [index = 0]() mutable {
+    return AttemptPlan{{fmt::format("cold{}", ++index), "hot"}, 100ms, {"copy"}};
+  };
+  EXPECT_EQ(wait_for_outcome(start_task(commit_with_replaced_transactions(make_plan)), 3s), "ok");
+}
+
 class StarvationKnownIssue : public SharedDatabaseStarvation {};
 
 // The faster transaction begins first, so the client takes it for the retry.
