@@ -270,9 +270,13 @@ class StaggeredRestoreOfTwoTeams : public StaggeredRestore {
   void take_snapshot(Process& node) { snapshots.emplace_back(&node, node.snapshot_disk()); }
 };
 
+// The parameter says whether the earliest copy starts only after the first forced recovery.
+class StaggeredRestoreOfAMove : public StaggeredRestoreOfTwoTeams,
+                                public testing::WithParamInterface<bool> {};
+
 // Both teams have passed the retired generation, but the destination's copies precede the move, and
 // the source's later copies have deleted the range. Only the earliest copy has its rows.
-TEST_F(StaggeredRestoreOfTwoTeams, OldCopyOfAMovedRangeReadsTheRetiredGeneration) {
+TEST_P(StaggeredRestoreOfAMove, OldCopyOfAMovedRangeReadsTheRetiredGeneration) {
   get_world().run_for(60s);
   const Metadata metadata = *cluster->inspect_with_metadata().metadata;
   const KeyRange range = get_tenant_range(metadata.find_tenant_by_name("default")->id);
@@ -281,7 +285,8 @@ TEST_F(StaggeredRestoreOfTwoTeams, OldCopyOfAMovedRangeReadsTheRetiredGeneration
   const Team& destination = std::ranges::find_if(metadata.get_teams(), [&](const auto& entry) {
                               return entry.first != source.id;
                             })->second;
-  take_snapshot(cluster->get_process(source.members[0].node.address));
+  Process& earliest_node = cluster->get_process(source.members[0].node.address);
+  take_snapshot(earliest_node);
   ASSERT_TRUE(cluster->set_value("logged key", "value").is_ok());
   get_world().run_for(500ms);
   take_snapshot(*logs[1]);
@@ -301,14 +306,20 @@ TEST_F(StaggeredRestoreOfTwoTeams, OldCopyOfAMovedRangeReadsTheRetiredGeneration
   ASSERT_EQ(cluster->inspect_with_metadata().metadata->get_shards().find(range.begin).value.owner,
             destination.id);
 
-  restore_snapshots();
+  restore_snapshots(GetParam() ? ProcessList{&earliest_node} : ProcessList());
   ASSERT_TRUE(cluster->run(force_recovery(*cluster, true)).is_ok());
   get_world().run_for(60s);
+  if (GetParam()) {
+    earliest_node.restart();
+    get_world().run_for(60s);
+  }
   EXPECT_EQ(accept_range_losses(), 1U);
   get_world().run_for(60s);
   EXPECT_EQ(read_value("key"), kValue);
   EXPECT_EQ(read_value("logged key"), "value");
 }
+
+INSTANTIATE_TEST_SUITE_P(IsLate, StaggeredRestoreOfAMove, testing::Bool());
 
 // The last generation lacks a log, so every copy is still open when the plan is made. The parameter
 // is the log group count.
