@@ -11,7 +11,6 @@ otherwise. Paths are below `src/`.
 | A node that is silent for over 4.5 s gets a handshake from each TLS client. | The [benchmark](bugs/bug-slow-node-gets-handshake-storm.md#open) depends on CPU time. Neither that fix nor [the second link check](bugs/bug-link-that-is-silent-once-ends-generation.md) has run on the fleet. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | [Fixed](bugs/bug-replaced-file-is-zeroed-on-ext4-writeback.md), unless the process is also killed between the rename and the directory sync. |
-| Once the controller has restarted, `drain` refuses the address of a dead node that was replaced without a drain. After a recovery that may have lost commits, it also refuses a dead node that was drained. | It changes nothing. Such an address looks like a mistyped one; a fix needs every node in the register. |
 
 ## Leads of the testers of 0.5.0
 
