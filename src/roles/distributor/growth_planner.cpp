@@ -23,6 +23,8 @@ constexpr int kChecksAfterCommit = 8;
 // Of the estimates of the tenants that one measurement counts exactly.
 constexpr uint64_t kMaxConfirmedBytes = 32 * kMebibyte;
 constexpr uint64_t kMaxRecountedBytes = 8 * kMebibyte;  // Of those that are refused already.
+// The sample of unpersisted rows can miss all rows of a tenant that exceeds a smaller quota.
+constexpr uint64_t kMinSampledQuotaBytes = 256 * kKibibyte;
 
 uint64_t subtract_or_zero(uint64_t minuend, uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -143,9 +145,11 @@ std::set<TenantId> GrowthPlanner::take_unconfirmed_tenants(const Metadata& metad
     const TenantInfo* tenant = metadata.find_tenant(entry.first);
     if (tenant == nullptr) return false;
     const uint64_t quota = tenant->quota.storage_bytes;
-    const uint64_t byte_count = sum_bytes(entry.second);
-    if (quota == 0 || byte_count <= quota || byte_count > kMaxExactBytes) return false;
-    if (tenant->is_over_storage_quota) {
+    const uint64_t byte_count = std::max(sum_bytes(entry.second), quota);
+    if (quota == 0 || byte_count > kMaxExactBytes) return false;
+    const bool exceeds_quota = byte_count > quota;
+    if (!exceeds_quota && quota >= kMinSampledQuotaBytes) return false;
+    if (exceeds_quota && tenant->is_over_storage_quota) {
       // An estimate lacks unpersisted clears. It suffices if there are many such tenants.
       if (!remaining_check_counts_.contains(tenant->id) || refused_bytes >= kMaxRecountedBytes)
         return false;

@@ -32,8 +32,9 @@ class GrowthPlanner {
   // A sample is too coarse to refuse a tenant whose quota is below this size.
   static constexpr uint64_t kMaxExactBytes = 8 * kMebibyte;
 
-  // Removes such tenants from `measurements` if those would refuse them or keep them refused, and
-  // returns the ones to count exactly now. The others become due again.
+  // Removes such tenants from `measurements` if those would refuse them or keep them refused, or
+  // if the quota is below the sampling error, and returns the ones to count exactly now. The others
+  // become due again.
   std::set<TenantId> take_unconfirmed_tenants(const Metadata& metadata,
                                               TenantMeasurements& measurements);
 

@@ -155,6 +155,21 @@ TEST_F(QuotaScenario, SamplingErrorRefusesNoSmallTenantAndAClearEndsARefusal) {
   EXPECT_EQ(count_refusals("d", 1), 0);
 }
 
+// A sample of once in 32 KiB misses most rows of 5,000 bytes.
+TEST_F(QuotaScenario, SamplingErrorAdmitsNoInsertOfASmallTenantAboveItsQuota) {
+  start();
+  ASSERT_TRUE(cluster->run(get_database().set_default_quota({.storage_bytes = 2000})).is_ok());
+  for (int index = 0; index < 20; ++index) {
+    const Bytes name = fmt::format("small-{}", index);
+    ASSERT_TRUE(cluster->run(get_database().create_tenant(name)).is_ok());
+    ASSERT_TRUE(cluster->run(write_key(get_database(), name, "a", Bytes(5000, 'v'))).is_ok());
+    run_for(1s);
+    EXPECT_EQ(describe(cluster->run(write_key(get_database(), name, "b", "v"))),
+              "storage_quota_exceeded")
+        << name;
+  }
+}
+
 TEST_F(QuotaScenario, StatusListsASmallTenantNearItsQuotaBesideTheLargest) {
   start();
   std::vector<Bytes> names(50);
