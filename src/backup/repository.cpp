@@ -83,10 +83,12 @@ Status check_owner(const StoreOwner& actual, const StoreOwner& expected, std::st
                       "{} holds {} of another cluster; choose another URL", url, content);
   }
   if (actual.exported_tenant == expected.exported_tenant) return {};
-  return make_error(
-      ErrorCode::invalid_argument, "{} holds {} of {}; choose another URL", url, content,
-      actual.exported_tenant == kNoTenant ? "this cluster"
-                                          : fmt::format("tenant {:016x}", actual.exported_tenant));
+  return make_error(ErrorCode::invalid_argument, "{} holds {} of {}; choose another URL", url,
+                    content,
+                    actual.exported_tenant == kNoTenant
+                        ? "this cluster"
+                        : fmt::format("tenant {:016x} (`cirruskv tenant list --json` has the ids)",
+                                      actual.exported_tenant));
 }
 
 Error make_foreign_store_error(std::string_view url, uint64_t actual_id, uint64_t expected_id) {

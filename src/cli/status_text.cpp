@@ -41,8 +41,19 @@ bool has_availability_zones(const ClusterStatus& status) {
   });
 }
 
+// Such a node is up and may hold complete replicas, but does not count for the next recovery.
+std::string format_cut_off_nodes(const ClusterStatus& status) {
+  std::vector<std::string> addresses;
+  for (const ObservedNode& node : status.nodes) {
+    if (node.is_alive && node.is_cut_off) addresses.push_back(node.report.node.address.to_string());
+  }
+  if (addresses.empty()) return {};
+  return fmt::format("; a ping of {} has recently failed", fmt::join(addresses, ", "));
+}
+
 std::string format_tolerance(const ClusterStatus& status, const FaultTolerance& tolerance) {
-  if (tolerance.zone_count == 0) return "no zone; a failure may stop transactions";
+  if (tolerance.zone_count == 0)
+    return "no zone; a failure may stop transactions" + format_cut_off_nodes(status);
   std::string text = format_quantity(tolerance.zone_count, "zone");
   if (tolerance.availability_zone_count == 0) {
     return has_availability_zones(status) ? text + ", but no availability zone" : text;

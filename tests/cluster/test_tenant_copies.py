@@ -58,6 +58,7 @@ def test_wrong_names_and_urls_are_refused(small_cluster, tmp_path):
         (("tenant", "clone", "absent", "copy"), "absent does not exist"),
         (("tenant", "clone", "shop", "default"), "exists already"),
         (("tenant", "export", "default", export_url), "holds the export of tenant"),
+        (("tenant", "export", "default", export_url), "cirruskv tenant list --json"),
         (("tenant", "export", "shop", backup_url), "holds the backup of this cluster"),
         (("backup", "start", export_url), "holds the export of tenant"),
         (("tenant", "import", backup_url, "copy"), "cirruskv restore --tenant"),

@@ -52,5 +52,19 @@ TEST(ReplicationSummary, MentionsAvailabilityZonesOnlyIfTheyAreRelevant) {
   EXPECT_EQ(describe_tolerance(0), "May fail    no zone; a failure may stop transactions");
 }
 
+TEST(ReplicationSummary, NamesTheLiveNodeThatFailedAPingIfNoZoneMayFail) {
+  ClusterStatus status;
+  status.view.emplace().state.generations.emplace_back();
+  status.fault_tolerance.emplace();
+  for (uint16_t port = 1; port <= 3; ++port) {
+    ObservedNode& node = status.nodes.emplace_back();
+    node.report.node.address = {"host", port};
+    node.is_alive = port <= 2;
+    node.is_cut_off = port >= 2;
+  }
+  EXPECT_NE(format_status_text(status).find("transactions; a ping of host:2 has recently failed\n"),
+            std::string::npos);
+}
+
 }  // namespace
 }  // namespace cirrus::cli
