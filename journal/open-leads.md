@@ -28,6 +28,7 @@ otherwise. Paths are below `src/`.
 - A blocked connection together with a restart of the controller stopped commits for 5.1 s in 1 of 72 simulated runs. The fleet's recovery for a resolver that seemed silent is not explained.
 - Once, at a load average near 60, `status` said `NOT fully replicated` within 0.3 s after it had said `fully replicated`, just after a generation retired. The problem's text was lost, and 12 tries
   did not repeat it. `test_cluster_spreads_after_a_restart_with_labels` assumed that two calls agree; it now checks the text of a call that reports full replication. No second model has reviewed that.
+  The probable cause is the retirement's write of the register: until its next heartbeat, a coordinator `has not stored the current cluster state`. A poll of `status` showed that line once, as a recovery began.
 - After five partitions, three commit proxies stayed on two of seven stateless nodes for over 65 s (seen once). A penalty outranks contention in the placement.
 - A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
 
@@ -65,7 +66,6 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | Area | Lead |
 |---|---|
 | Backup | A time within seconds of a failure often has no time sample, so `restore --time` refuses it (17 of 42 such times). See `review-of-backups.md`. No seed restores to a time. |
-| | An export to another tenant's URL names that tenant only by its id (seen). |
 | Recovery | `recovery-plan.md` has the limits of the plan. |
 | | Beside a coordinator of 0.3.0, `status` advises `force-coordinators` instead of naming the version (seen). |
 | | An old disk that lacks a log, with a restart of all nodes, needs `recover` although every node is present (seen; nothing was lost). |
@@ -103,7 +103,8 @@ No independent model has tested the periodic check of a damaged copy's free spac
 | | A node that was paused through 182 restarts still reported a stranded copy after 15 s (seen once). Damage in sparse tables may overlap across members. |
 | Quotas | Tenant sizes are sampled for at most 250 ms, so those of large tenants may fluctuate. Floods on slow disks were not tried. |
 | | Under `--reads-per-second`, a point read [has no preference](bugs/bug-point-read-waits-for-throttled-scans.md) over throttled scans: beside 64, it waited up to 9 s (seen). On loaded cores, a clear took up to 19 s to count. |
-| Clients | `verify` applies `--timeout` to each phase and each group of shards, so it can take several times as long. |
+| Clients | A read of `ttl_ms/` on nodes of 0.3.0 waits for its timeout (seen): they answer `unknown_service`, as a starting storage node does. |
+| | `verify` applies `--timeout` to each phase and each group of shards, so it can take several times as long. |
 | | Attempts that set a read version or begin with a watch bypass the admission of reads. A queue benchmark with 16,000 clients timed out, also before the read reservations. |
 | | Discarded conflict counts have no age limit, so a job with one attempt every 4.5 s gains a reservation, and blind writes of its key waited up to 4 s (seen once). |
 | | Under a saturated rate quota, a transaction of 0.2 s on a hot key took up to 54 s (seen). A client with `history_diverged` still gets size estimates until another operation reveals the loss. |
