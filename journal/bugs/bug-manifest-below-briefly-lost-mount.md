@@ -5,5 +5,5 @@
 - **Cause:** The writer read the store's identity before and after it created a manifest. The mount vanished and returned between those reads.
 - **Fix:** After the second read, the writer reads the manifest back. The two reads must not overlap, or one return of the mount could fall between them.
 - **Test:** `BriefUnmount.AManifestBelowTheMountIsNeverListed`, which fails without it.
-- **Cost:** One more round trip to the store for each manifest.
+- **Cost:** One more read for each manifest in a directory. S3 has no mount, and is exempt: at 250 ms of latency a tester measured 0.8 s more lag with the read (one run).
 - **Limit:** Two outages within one write, the second beginning between those two reads, still pass. The next manifest or the audit then finds the loss.

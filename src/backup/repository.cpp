@@ -290,7 +290,8 @@ Task<Result<Bytes>> Repository::read_object(std::string name, uint64_t offset, s
     // Every object is missing below a lost mount.
     if (is_missing && identity.has_error(ErrorCode::backup_not_found))
       co_return identity.get_error();
-    if (is_missing) co_return content;
+    // The mount may have returned since the read.
+    if (is_missing) co_return co_await store_->read_object(name, offset, size);
     if (!identity.is_ok()) co_return content;
     if (attempt == kMaxAttemptCount) {
       co_return Error{ErrorCode::data_corrupt, content.get_error().message};
@@ -329,7 +330,9 @@ Task<Status> Repository::write_manifest(Manifest manifest,
   // A mount may have vanished since the first check.
   status = co_await check_identity();
   // It may also have returned. Only the last manifest of an export is listed, after another read.
-  if (!status.is_ok() || identity_.owner.exported_tenant != kNoTenant) co_return status;
+  const bool is_directory = store_->get_url().starts_with("file://");
+  if (!status.is_ok() || !is_directory || identity_.owner.exported_tenant != kNoTenant)
+    co_return status;
   co_return co_await check_stored_manifest(manifest);
 }
 
@@ -384,6 +387,18 @@ Task<Result<SequenceNumber>> Repository::find_first_absent_manifest(SequenceNumb
   co_return sequences->empty() ? 0 : sequences->front() + 1;
 }
 
+// The directory below a mount point may have older manifests. One outage of the mount cannot cover
+// both listings if the identity is readable between them.
+Task<Result<std::vector<SequenceNumber>>> Repository::list_newest_manifests() const {
+  Result<std::vector<SequenceNumber>> first = co_await list_sequences(kManifestPrefix);
+  CIRRUS_CO_RETURN_IF_ERROR(first);
+  const Status status = co_await check_identity();
+  CIRRUS_CO_RETURN_IF_ERROR(status);
+  Result<std::vector<SequenceNumber>> second = co_await list_sequences(kManifestPrefix);
+  CIRRUS_CO_RETURN_IF_ERROR(second);
+  co_return std::max(*first, *second);
+}
+
 Task<Result<ChainEnd>> Repository::find_chain_end() const {
   std::vector<SequenceNumber> completions;
   if (identity_.owner.exported_tenant != kNoTenant) {
@@ -391,7 +406,7 @@ Task<Result<ChainEnd>> Repository::find_chain_end() const {
     CIRRUS_CO_RETURN_IF_ERROR(listed);
     completions = *listed;
   }
-  Result<std::vector<SequenceNumber>> sequences = co_await list_sequences(kManifestPrefix);
+  Result<std::vector<SequenceNumber>> sequences = co_await list_newest_manifests();
   CIRRUS_CO_RETURN_IF_ERROR(sequences);
   if (!completions.empty() && (sequences->empty() || completions.front() > sequences->front())) {
     sequences->insert(sequences->begin(), completions.front());

@@ -127,6 +127,7 @@ class Repository {
   Task<Result<StoreIdentity>> fetch_identity() const;
   Task<Status> read_identity();
   Task<Status> check_object(const DataObject& object) const;
+  Task<Result<std::vector<SequenceNumber>>> list_newest_manifests() const;
   Task<Status> check_stored_manifest(const Manifest& manifest) const;
   Task<Status> check_previous_manifest(SequenceNumber sequence,
                                        const std::optional<Manifest>& previous) const;

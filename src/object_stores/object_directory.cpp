@@ -22,6 +22,8 @@ constexpr mode_t kFileMode = 0660;
 constexpr std::string_view kTemporarySuffix = ".tmp";
 // Each part of a transfer counts as progress.
 constexpr size_t kPartBytes = kMebibyte;
+// Up to 16 reads share the link.
+constexpr size_t kReadPartBytes = 128 * kKibibyte;
 
 Error make_system_error(std::string_view operation, const Path& path, int error_number = errno) {
   const bool is_full = error_number == ENOSPC || error_number == EDQUOT;
@@ -142,7 +144,7 @@ Result<Bytes> ObjectDirectory::read_object(const std::string& name, uint64_t off
   content.reserve(size);
   while (content.size() < size) {
     const Result<Bytes> part =
-        (*file)->read(offset + content.size(), std::min(size - content.size(), kPartBytes));
+        (*file)->read(offset + content.size(), std::min(size - content.size(), kReadPartBytes));
     CIRRUS_RETURN_IF_ERROR(part);
     if (part->empty()) break;
     content += *part;

@@ -51,10 +51,11 @@ class StagingJob {
     if (status.is_ok()) co_return status;
 
     if (is_resumable() && may_be_temporary(status.get_error())) {
-      co_return make_error(status.get_error().code,
-                           "{}; once that is resolved, repeat the command within {} s to continue",
-                           status.get_error().message,
-                           to_seconds(RenewRestoreRequest::kLeaseDuration));
+      co_return make_error(
+          status.get_error().code,
+          "{}; once that is resolved, repeat the command within {} s{} to continue",
+          status.get_error().message, to_seconds(RenewRestoreRequest::kLeaseDuration),
+          source_.resumption_advice);
     }
     // Another command may be about to publish the tenants. If none is, their lease expires.
     if (is_resumable() && status.has_error(ErrorCode::tenant_not_found)) co_return status;

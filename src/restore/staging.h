@@ -29,6 +29,7 @@ struct TenantSource {
   // Set if every run of `write_data` with this fingerprint makes the same calls. An interrupted
   // command can then be continued.
   Bytes fingerprint;
+  std::string resumption_advice;  // Names what a repeated command needs for the same fingerprint.
   bool is_from_other_cluster = false;
   Duration deadline_shift{};  // Converts the source's time to this cluster's.
   std::function<Task<Result<WrittenData>>(backup::ReplayTarget&)> write_data;

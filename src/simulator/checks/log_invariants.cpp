@@ -1,5 +1,7 @@
 #include "simulator/checks/log_invariants.h"
 
+#include <ranges>
+
 #include "simulator/world.h"
 
 namespace cirrus::simulator {
@@ -8,12 +10,30 @@ namespace {
 // Longer than a write or a deletion takes on a healthy disk.
 constexpr Duration kRecheckDelay = 15ms;
 
-// Longer than the deletion of trimmed segments takes on a slow disk.
-constexpr Duration kTrimDelay = 5s;
-constexpr std::string_view kFinishedTrim = "the deletion of trimmed segments";
-
 // A check reads all of a log, so only one in this many fenced logs gets it, and each restarted one.
 constexpr uint64_t kSamplingInterval = 4;
+
+// Deletes the segments that a trim through `version` releases.
+Status finish_trim(const log_role::LogDirectory& directory, Version version) {
+  const Result<std::vector<uint64_t>> numbers = directory.list_segments();
+  CIRRUS_RETURN_IF_ERROR(numbers);
+  bool is_released = false;
+  for (const uint64_t number : std::views::reverse(*numbers)) {
+    if (is_released) {
+      CIRRUS_RETURN_IF_ERROR(directory.remove_segment(number));
+      continue;
+    }
+    const Result<std::unique_ptr<File>> file = directory.open_segment(number);
+    CIRRUS_RETURN_IF_ERROR(file);
+    log_role::FrameReader reader(**file, directory.get_segment_key(number), kKibibyte);
+    const Result<std::optional<log_role::FrameInfo>> frame = reader.read_frame_info(0);
+    CIRRUS_RETURN_IF_ERROR(frame);
+    is_released = frame->has_value() && (*frame)->directory.previous_version <= version;
+    if (is_released && number != numbers->front())
+      CIRRUS_RETURN_IF_ERROR(directory.write_trim_point((*frame)->directory.previous_version));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -135,11 +155,10 @@ void LogInvariants::check_trim(const TappedCall<TrimMessage>& call) {
 void LogInvariants::check_files_later(Process& process, rpc::ServiceId log, Version last_version,
                                       std::string_view occasion) {
   const size_t start_count = process.get_start_count();
-  process.get_world().call_after(
-      occasion == kFinishedTrim ? kTrimDelay : kRecheckDelay, [=, this, &process] {
-        if (!process.is_running() || process.get_start_count() != start_count) return;
-        check_files(process, log, last_version, occasion);
-      });
+  process.get_world().call_after(kRecheckDelay, [=, this, &process] {
+    if (!process.is_running() || process.get_start_count() != start_count) return;
+    check_files(process, log, last_version, occasion);
+  });
 }
 
 void LogInvariants::check_files(Process& process, rpc::ServiceId log, Version last_version,
@@ -155,15 +174,14 @@ void LogInvariants::check_files(Process& process, rpc::ServiceId log, Version la
   const FenceReplies& replies = nodes_.get_state(process).sent_replies;
   // Such a reply states nothing about damage before the tail.
   const bool is_tail_only = replies.contains(log) && replies.at(log).is_verification_pending;
-  const Result<log_role::ScannedLog> scanned = is_tail_only
-                                                   ? log_role::scan_log_tail(directory, kMebibyte)
-                                                   : log_role::scan_log(directory, kMebibyte);
+  const auto scan_files = is_tail_only ? log_role::scan_log_tail : log_role::scan_log;
+  Result<log_role::ScannedLog> scanned = scan_files(directory, kMebibyte);
   // A log does not verify the segments that it has trimmed, and deletes them in the background.
-  if (scanned.is_ok() && scanned->damage.has_value() && occasion != kFinishedTrim &&
-      scanned->index.get_last_version() < trim_limits_[log] &&
-      scanned->trim_point < trim_limits_[log] && !is_tail_only) {
-    check_files_later(process, log, last_version, kFinishedTrim);
-  } else if (!scanned.is_ok() || scanned->damage.has_value()) {
+  if (scanned.is_ok() && scanned->damage.has_value() && scanned->trim_point < trim_limits_[log] &&
+      finish_trim(directory, trim_limits_[log]).is_ok()) {
+    scanned = scan_files(directory, kMebibyte);
+  }
+  if (!scanned.is_ok() || scanned->damage.has_value()) {
     const Error& error = scanned.is_ok() ? *scanned->damage : scanned.get_error();
     violations_.add("log: after {}, a log of {} is unusable: {}", occasion, process.get_name(),
                     error.to_string());
