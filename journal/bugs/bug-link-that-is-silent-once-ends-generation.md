@@ -6,3 +6,9 @@
 - **Not done:** a second check on a quiet network. A recovery is cheaper than the wait there, and `FailureDetection.CutOrSlowLinkCostsNoMoreThanAPause` requires 250 ms.
 - **Cost:** On a noisy network, a cut link between two roles stops commits for 0.18 to 0.68 s longer. A silent node, and so the loss of an availability zone, gets no second check.
 - **Tests:** `NoisyNetwork.*`; two fail without the fix. The fix has not run on the fleet.
+
+## A regression of the second check
+
+Seed 1148 at 7b1524f3 stopped commits for over 5 s. A log was cut off from three stateless machines, and the only read version proxy moved among them. The second check delayed the first of
+those moves, and so the recovery that follows a useless one. A move is cheap, so only links that need a recovery now get a second check; that seed's gap is 3.6 s.
+`NoisyNetwork.CutOffReadVersionProxyMovesAfterTheFirstCheck` covers it.

@@ -128,7 +128,8 @@ Task<Result<restore::TenantSource>> make_source(const backup::Repository& reposi
         plan->last_sequence,
         request.tenant_name.has_value() ? std::optional(ids.front()) : std::nullopt,
         request.options, std::string(get_software_version())});
-    if (!is_import) source.resumption_advice = fmt::format(" with --version {}", plan->version);
+    if (!is_import && !request.point.time.has_value())
+      source.resumption_advice = fmt::format(" with --version {}", plan->version);
   }
   co_return source;
 }

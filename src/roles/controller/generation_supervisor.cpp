@@ -153,11 +153,14 @@ Task<> GenerationSupervisor::probe_commits() {
 
 Task<> GenerationSupervisor::wait_for_broken_link() {
   const GenerationRoles roles{view_.get_generation().log_groups, view_.transaction_roles};
+  const auto needs_recovery = [this](const BrokenLinks& links) {
+    return reconciler_.list_cut_off_proxies(links, view_).empty();
+  };
   for (;;) {
     std::optional<LinkCheck> check;
     const std::vector<RoleInstance>& proxies = view_.read_version_proxies;
     const NeededLinks links = list_needed_links(roles, proxies);
-    co_await race(store_result(stalls_.wait_for_failure(links), check),
+    co_await race(store_result(stalls_.wait_for_failure(links, needs_recovery), check),
                   wait_for_other_proxies(proxies));
     if (!check.has_value()) continue;
     excuse_reached_nodes(roles, links, *check);

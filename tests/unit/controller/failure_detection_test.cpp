@@ -280,6 +280,21 @@ TEST_F(NoisyNetwork, LinkThatIsSilentRepeatedlyCausesARecovery) {
   }
 }
 
+TEST_F(NoisyNetwork, CutOffReadVersionProxyMovesAfterTheFirstCheck) {
+  start_noisy_cluster();
+  Process& proxy = cluster->find_role(RoleKind::read_version_proxy);
+  Process& sequencer = cluster->find_role(RoleKind::sequencer);
+  ASSERT_NE(&proxy, &sequencer);
+  get_network().partition({&proxy}, {&sequencer});
+  run_transactions(2s);
+  EXPECT_FALSE(has_role(proxy, RoleKind::read_version_proxy));
+  get_network().heal();
+  // The one second check of these 10 s is still available.
+  delay_link(480ms, 30ms);
+  run_transactions(2s);
+  EXPECT_EQ(recovery_count, 0);
+}
+
 TEST_F(NoisyNetwork, CutLinkIsReplacedAfterTheSecondCheck) {
   start_noisy_cluster();
   delay_link(1h, 1h);

@@ -43,7 +43,8 @@ StallMonitor::StallMonitor(const ControllerContext& context)
   }
 }
 
-Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
+Task<LinkCheck> StallMonitor::wait_for_failure(
+    NeededLinks links, std::function<bool(const BrokenLinks&)> needs_recovery) {
   ProgressByNode progress;
   const auto get_stall = [&] { return find_maximum(progress, &ProgressReply::batch_wait); };
   last_late_probes_.clear();
@@ -64,7 +65,7 @@ Task<LinkCheck> StallMonitor::wait_for_failure(NeededLinks links) {
     const bool is_conclusive = !check.broken_links.empty() && !check.may_be_overloaded &&
                                !is_outdated && (has_check_passed || !check.is_caller_suspect);
     if (has_stall_lasted && is_conclusive) {
-      if (needs_confirmation(check)) {
+      if (needs_confirmation(check) && needs_recovery(check.broken_links)) {
         CIRRUS_PROBE("a broken link is checked a second time");
         const auto& [node, peer] = *check.broken_links.begin();
         context_.runtime.log(Severity::info, "link_silent",

@@ -19,7 +19,9 @@ class StallMonitor {
   explicit StallMonitor(const ControllerContext& context);
 
   // Probes the nodes of `links`, and returns a failed link check that explains a stall.
-  Task<LinkCheck> wait_for_failure(NeededLinks links);
+  // Only links for which `needs_recovery` holds may get a second check.
+  Task<LinkCheck> wait_for_failure(NeededLinks links,
+                                   std::function<bool(const BrokenLinks&)> needs_recovery);
 
   Duration get_timeout() const { return timeout_.get_timeout(context_.registry.get_clock()); }
   uint64_t get_false_alarm_count() const { return false_alarm_count_; }

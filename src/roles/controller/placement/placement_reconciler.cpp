@@ -152,17 +152,23 @@ bool PlacementReconciler::update_replaceable_roles(ClusterView& view) {
          view.wrong_clock_nodes != old_wrong_clock_nodes;
 }
 
-bool PlacementReconciler::replace_cut_off_proxies(const BrokenLinks& links, ClusterView& view) {
-  if (registry_.get_clock() < next_proxy_replacement_time_) return false;
+std::vector<NodeInfo> PlacementReconciler::list_cut_off_proxies(const BrokenLinks& links,
+                                                                const ClusterView& view) const {
+  if (registry_.get_clock() < next_proxy_replacement_time_) return {};
   NeededLinks generation_links =
       list_needed_links({view.get_generation().log_groups, view.transaction_roles});
   std::vector<NodeInfo> proxy_nodes;
   for (const auto& [node, peer] : links) {
-    if (generation_links[node].contains(peer)) return false;
+    if (generation_links[node].contains(peer)) return {};
     proxy_nodes.push_back(node == view.transaction_roles.sequencer.node ? peer : node);
   }
-  if (list_zones(proxy_nodes).size() != 1) return false;
+  if (list_zones(proxy_nodes).size() != 1) return {};
+  return proxy_nodes;
+}
 
+bool PlacementReconciler::replace_cut_off_proxies(const BrokenLinks& links, ClusterView& view) {
+  const std::vector<NodeInfo> proxy_nodes = list_cut_off_proxies(links, view);
+  if (proxy_nodes.empty()) return false;
   CIRRUS_PROBE("a read version proxy with a broken link is replaced without a recovery");
   next_proxy_replacement_time_ = registry_.get_clock() + kProxyFaultMemory;
   registry_.record_link_fault(proxy_nodes.front().id);

@@ -26,6 +26,9 @@ class PlacementReconciler {
   // Replaces the read version proxies of one zone, if no other role needs one of `links`. Returns
   // false otherwise, and if the last such replacement was recent, because it has then not helped.
   bool replace_cut_off_proxies(const BrokenLinks& links, ClusterView& view);
+  // Returns the nodes whose proxies that would replace.
+  std::vector<NodeInfo> list_cut_off_proxies(const BrokenLinks& links,
+                                             const ClusterView& view) const;
 
   // Call at the start of the generation. `previous_view` names nodes that a new controller has
   // never seen, and may be null.
