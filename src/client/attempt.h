@@ -163,8 +163,9 @@ class Attempt : public boost::intrusive_ref_counter<Attempt, boost::thread_unsaf
   // A transaction's first point read need not wait for that backlog, because it may be its only
   // read. Returns whether it goes ahead; the attempt then cannot join the backlog.
   bool try_pass_quota_backlog() {
-    has_passed_quota_backlog_ = !is_retry_;
-    return has_passed_quota_backlog_;
+    if (is_retry_ || !tenant_->quota_queue.is_backlog_passable()) return false;
+    has_passed_quota_backlog_ = true;
+    return true;
   }
 
   // Keeps what `previous`, which has failed with `code`, has learned about the read quota.
@@ -300,6 +301,7 @@ Task<Result<typename Request::Reply>> Attempt::read_shard(ShardTarget target, Re
     if ((is_refused || is_throttled) && pending_request_count_ > 0) co_await progressed_.wait();
     if (is_throttled && served_request_count_ > 0) {
       if (has_passed_quota_backlog_ && tenant_->quota_queue.has_backlog()) {
+        tenant_->quota_queue.record_failed_pass();
         // The retry starts with a new read version once the earlier attempts have finished.
         co_await tenant_->quota_queue.wait_for_backlog();
         co_return reply;

@@ -21,7 +21,9 @@ QuotaQueue::QueuedRead::~QueuedRead() {
   if (--entry_->second.read_count > 0) return;
   queue_.entries_.erase(entry_);
   if (!queue_.entries_.empty()) queue_.entries_.begin()->second.became_first.notify_all();
-  if (!queue_.has_backlog()) queue_.backlog_ended_.notify_all();
+  if (queue_.has_backlog()) return;
+  queue_.has_failed_pass_ = false;
+  queue_.backlog_ended_.notify_all();
 }
 
 QuotaQueue::Ticket QuotaQueue::issue_ticket(Instant now) {
@@ -30,5 +32,7 @@ QuotaQueue::Ticket QuotaQueue::issue_ticket(Instant now) {
 }
 
 Suspension QuotaQueue::wait_for_backlog() { return backlog_ended_.wait(kBacklogTimeout); }
+
+void QuotaQueue::record_failed_pass() { has_failed_pass_ = true; }
 
 }  // namespace cirrus::client

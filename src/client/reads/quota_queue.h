@@ -52,10 +52,17 @@ class QuotaQueue {
   // Requires: has_backlog().
   Suspension wait_for_backlog();
 
+  // An attempt that passes the backlog and is then throttled has wasted its served reads. Its retry
+  // may be a new transaction, so no further attempt passes until the backlog ends.
+  // Requires: has_backlog().
+  void record_failed_pass();
+  bool is_backlog_passable() const { return !has_failed_pass_; }
+
  private:
   Entries entries_;
   uint64_t last_sequence_number_ = 0;
   Condition backlog_ended_;
+  bool has_failed_pass_ = false;
 };
 
 }  // namespace cirrus::client

@@ -104,7 +104,7 @@ bool RateQuotaShare::try_admit(Instant now, ReadPriority priority) {
     requested_bytes_ += last_operation_bytes_;
     return false;
   }
-  is_next_charge_overdraft_ = has_byte_debt;
+  is_overdrawing_ = has_byte_debt;
   if (!has_byte_debt) is_repaying_scan_ = !priority.is_point_read;
   if (operations_.has_value()) operations_->take_tokens(1, now);
   ++unreported_operation_count_;
@@ -116,7 +116,7 @@ void RateQuotaShare::charge_bytes(size_t byte_count, Instant now) {
   requested_bytes_ += byte_count;
   unreported_bytes_ += static_cast<double>(byte_count);
   if (bytes_.has_value()) bytes_->take_tokens(static_cast<double>(byte_count), now);
-  if (std::exchange(is_next_charge_overdraft_, false) && overdraft_bytes_.has_value()) {
+  if (is_overdrawing_ && overdraft_bytes_.has_value()) {
     overdraft_bytes_->take_tokens(static_cast<double>(byte_count), now);
   }
 }

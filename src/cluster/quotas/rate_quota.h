@@ -49,7 +49,9 @@ class RateQuotaShare {
   std::optional<TokenBucket> bytes_;
   std::optional<TokenBucket> overdraft_bytes_;  // Its tokens are also taken from bytes_.
   bool is_repaying_scan_ = false;
-  bool is_next_charge_overdraft_ = false;
+  // Whether the last admission was an overdraft. Reads from disk are charged late and in any order,
+  // so every charge then counts against overdraft_bytes_.
+  bool is_overdrawing_ = false;
   size_t last_operation_bytes_ = 0;
   uint64_t requested_bytes_ = 0;
   double unreported_operation_count_ = 0;

@@ -233,6 +233,27 @@ TEST(RateQuotaShareTest, UsageUnderAnEarlierQuotaDoesNotCountAgainstALowerOne) {
   EXPECT_NEAR(usage.byte_quota_seconds, 0.1, 0.01);
 }
 
+// The cached read of each pair is charged at once, and the read from disk after it.
+TEST(RateQuotaShareTest, PointReadsThatAreChargedLateKeepTheByteRate) {
+  constexpr size_t kBytesPerSecond = 1'000'000;
+  constexpr size_t kDiskReadBytes = 10'000;
+  Instant now;
+  RateQuotaShare share;
+  share.set_allowance({1, 0, kBytesPerSecond}, {}, now);
+  ASSERT_TRUE(share.try_admit(now));
+  share.charge_bytes(kBytesPerSecond, now);
+
+  size_t byte_count = 0;
+  for (const Instant end_time = now + 10s; now < end_time; now += 1ms) {
+    if (!share.try_admit(now, {.is_point_read = true})) continue;
+    if (share.try_admit(now, {.is_point_read = true})) share.charge_bytes(8, now);
+    share.charge_bytes(kDiskReadBytes, now);
+    byte_count += kDiskReadBytes;
+  }
+  EXPECT_GT(byte_count, 8 * kBytesPerSecond);
+  EXPECT_LT(byte_count, 10 * kBytesPerSecond);
+}
+
 TEST_F(QuotaEnforcement, DistributorMovesIfCommitProxiesCannotReachIt) {
   start_cluster({.storage_bytes = 20'000'000});
   isolate_role(RoleKind::distributor);

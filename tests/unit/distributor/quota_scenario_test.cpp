@@ -388,6 +388,32 @@ TEST_F(QuotaScenario, ManyConcurrentTransactionsFinishAtTheReadQuota) {
   }
 }
 
+Task<> retry_with_new_transactions(Database& database, int& finished_count) {
+  while (true) {
+    Transaction transaction(database, database.open_tenant("noisy"));
+    const Status status = co_await read_row_twenty_times(transaction);
+    if (status.is_ok()) {
+      ++finished_count;
+    } else {
+      co_await sleep_for(100ms);
+    }
+  }
+}
+
+TEST_F(QuotaScenario, RetriesWithoutOnErrorFinishAtTheReadQuota) {
+  start();
+  set_quota({.reads_per_second = 100});
+  run_for(1s);
+  for (int index = 0; index < 500; ++index) {
+    cluster->get_client().spawn(retry_with_new_transactions(get_database(), finished_count));
+  }
+  run_for(60s);
+  // The quota permits 300.
+  RecordProperty("finished_count", finished_count);
+  EXPECT_GT(finished_count, 150);
+  EXPECT_LE(finished_count, 300);
+}
+
 // The keys have different preferred replicas.
 Task<Status> read_fifty_keys(Transaction& transaction) {
   for (int index = 0; index < 50; ++index) {
