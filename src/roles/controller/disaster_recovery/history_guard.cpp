@@ -58,10 +58,15 @@ void HistoryGuard::add_handlers(rpc::Service& service) {
 
 Status HistoryGuard::admit_node(const NodeReport& report) {
   refused_coordinators_.erase(report.node.id);
+  refusals_.erase(report.node.id);
   const Status status = check_node(report);
   if (status.is_ok()) return status;
   if (contains_node(context_.store.get_membership().coordinators, report.node.id))
     refused_coordinators_[report.node.id] = report.history_position;
+  if (!is_opening_storage(report) && !has_later_epoch(report)) {
+    refusals_[report.node.id] = {report.history_position,
+                                 get_last_generation(context_.store.get_state())};
+  }
   if (is_later_node(report) && !report.history_position.lineage.is_pending())
     examined_node_ = report;
   return status;
@@ -83,7 +88,7 @@ Status HistoryGuard::check_node(const NodeReport& report) const {
   const std::shared_ptr<const ClusterView>& view = publisher_.get_view();
   // A claimed value may never be chosen. A node with a later epoch would replace it.
   const bool is_excluded = is_excluded_by(state);
-  if (!is_excluded && report.epoch <= context_.store.get_membership().get_epoch()) return {};
+  if (!is_excluded && !has_later_epoch(report)) return {};
   const bool is_final = is_excluded && view != nullptr && is_excluded_by(view->state);
   return make_error(
       is_final ? ErrorCode::history_diverged : ErrorCode::unavailable,
@@ -93,10 +98,22 @@ Status HistoryGuard::check_node(const NodeReport& report) const {
       state.history.lineage.get_id());
 }
 
+bool HistoryGuard::has_abandoned_history(NodeId node) const {
+  const ClusterState& state = context_.store.get_state();
+  const auto refusal = refusals_.find(node);
+  return refusal != refusals_.end() && refusal->second.generation == get_last_generation(state) &&
+         !state.history.lineage.is_pending() &&
+         compare_with_state(refusal->second.position, state) == must_fence;
+}
+
 bool HistoryGuard::may_take_view(const NodeReport& report) const {
   const IncarnationRelation relation =
       compare_with_state(report.history_position, publisher_.get_view()->state);
   return relation == same || relation == may_move;
+}
+
+bool HistoryGuard::has_later_epoch(const NodeReport& report) const {
+  return report.epoch > context_.store.get_membership().get_epoch();
 }
 
 bool HistoryGuard::is_later_node(const NodeReport& report) const {

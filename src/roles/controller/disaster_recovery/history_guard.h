@@ -28,6 +28,10 @@ class HistoryGuard {
   // fork.
   Status admit_node(const NodeReport& report);
 
+  // Whether the last report of `node` was refused for versions that the claimed incarnation, which
+  // is not pending, has abandoned. That disk has never followed it, and has none of its commits.
+  bool has_abandoned_history(NodeId node) const;
+
   // Requires: a published view.
   bool may_take_view(const NodeReport& report) const;
 
@@ -54,6 +58,12 @@ class HistoryGuard {
   Status check_register() const;
 
  private:
+  struct Refusal {
+    HistoryPosition position;
+    // The register's last one. The controller of a later generation may have admitted the node.
+    GenerationId generation = 0;
+  };
+
   Status check_node(const NodeReport& report) const;
   Status check_coordinators() const;
   std::optional<LaterHistory> find_later_history() const;
@@ -69,6 +79,7 @@ class HistoryGuard {
   Task<Result<rpc::Empty>> handle_report_fork(ReportForkRequest request);
   Task<Result<DescribeNodeReply>> describe_node(Address address);
   Task<> examine_node(Address address);
+  bool has_later_epoch(const NodeReport& report) const;
   bool is_later_node(const NodeReport& report) const;
 
   ControllerContext context_;
@@ -77,6 +88,8 @@ class HistoryGuard {
   // Of the last later node that was examined or refused. It need not have registered.
   std::optional<NodeReport> examined_node_;
   std::map<NodeId, HistoryPosition> refused_coordinators_;
+  // Of the refused nodes that have opened their copies, and know no later epoch.
+  std::map<NodeId, Refusal> refusals_;
   // They are informed even if they have been replaced since, because they may run another history.
   std::set<NodeInfo> unregistered_members_;
   TaskGroup tasks_;

@@ -366,7 +366,7 @@ Status Recovery::check_team_members(Version recovery_version) {
   if (!team_wait_.has_value() || team_wait_->get_recovery_version() != recovery_version) {
     team_wait_.emplace(context_, recovery_version);
   }
-  Status status = team_wait_->check_registrations();
+  Status status = team_wait_->check_registrations(history_guard_);
   if (!status.is_ok() && team_wait_->poll_progress())
     last_progress_time_ = context_.registry.get_clock();
   return status;

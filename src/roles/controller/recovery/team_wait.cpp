@@ -23,7 +23,8 @@ bool can_report_version(const NodeReport& report, TeamId team) {
 // Returns ok if no further ready member of `team` can report a version, or if at least half of them
 // have. Any further condition on those witnesses would block a power loss with one dead member.
 // With `force-coordinators`, the operator has given up the absent nodes, so one report suffices.
-Status check_members(const Team& team, const NodeRegistry& registry, const ClusterState& state) {
+Status check_members(const Team& team, const NodeRegistry& registry, const ClusterState& state,
+                     const HistoryGuard& history_guard) {
   const Lineage& lineage = state.history.lineage;
   const bool is_forced = lineage.is_pending() &&
                          lineage.incarnations.back().cause == IncarnationCause::forced_coordinators;
@@ -34,6 +35,8 @@ Status check_members(const Team& team, const NodeRegistry& registry, const Clust
   for (const TeamMember& member : team.members) {
     if (!member.is_ready) continue;
     ++ready_count;
+    // Like a member without its copy, it is no witness and cannot become one.
+    if (history_guard.has_abandoned_history(member.node.id)) continue;
     const NodeRecord* record = registry.find_node(member.node.id);
     if (record == nullptr || (!registry.is_alive(*record) && !registry.is_relayed(*record))) {
       addresses.push_back(member.node.address.to_string());
@@ -82,7 +85,7 @@ TeamWait::TeamWait(const ControllerContext& context, Version recovery_version)
   views_.update(std::move(view));
 }
 
-Status TeamWait::check_registrations() const {
+Status TeamWait::check_registrations(const HistoryGuard& history_guard) const {
   if (follower_.get_position() < recovery_version_) {
     return make_error(ErrorCode::unavailable,
                       "the list of teams, because all logs of a group have restarted; start the "
@@ -91,7 +94,8 @@ Status TeamWait::check_registrations() const {
   }
   const Metadata& metadata = follower_.get_metadata();
   for (const auto& [id, team] : metadata.get_teams()) {
-    Status status = check_members(team, context_.registry, context_.store.get_state());
+    Status status =
+        check_members(team, context_.registry, context_.store.get_state(), history_guard);
     if (!status.is_ok() && !find_swapped_sources(metadata).contains(id)) return status;
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include "cluster/streams/metadata_follower.h"
 #include "roles/controller/controller_context.h"
+#include "roles/controller/disaster_recovery/history_guard.h"
 
 namespace cirrus::controller {
 
@@ -17,7 +18,7 @@ class TeamWait {
   Version get_recovery_version() const { return recovery_version_; }
 
   // Fails with unavailable and a message that names what is missing.
-  Status check_registrations() const;
+  Status check_registrations(const HistoryGuard& history_guard) const;
 
   // Whether the wait has advanced since the last call, or another controller would have to wait
   // too. Otherwise this controller may be the one that is cut off.
