@@ -204,11 +204,16 @@ class RecoveryPlanner {
       std::ranges::move(describe_losses(committed_sources, find_newest_ranges(sources), tenants),
                         std::back_inserter(reports));
     }
-    if (end.suspected_version > newest_version ||
+    // A commit mark matters only if nothing else makes the loss of its version need an id.
+    const bool is_mark_decisive = !sources.follows_unapplied_plan() &&
+                                  end.suspected_version <= newest_version &&
+                                  end.marked_version > newest_version;
+    const bool needs_loss_id = end.suspected_version > newest_version || is_mark_decisive;
+    if (needs_loss_id ||
         end.max_acknowledged_version > state_.generations.back().recovery_version) {
-      reports.push_back(describe_loss_after(newest_version, committed_version));
-      if (end.suspected_version <= newest_version)
-        reports.back().acceptance = LossAcceptance::implied;
+      reports.push_back(describe_loss_after(
+          newest_version, is_mark_decisive ? end.marked_version : committed_version));
+      if (!needs_loss_id) reports.back().acceptance = LossAcceptance::implied;
       if (!sources.are_logs_current())
         reports.back().max_unpersisted_duration = find_max_unpersisted_duration(sources);
     }

@@ -21,6 +21,7 @@ struct GenerationEnd {
   Version suspected_version = 0;
   // Only a log that has not restarted bounds the acknowledged versions.
   Version max_acknowledged_version = 0;
+  Version marked_version = 0;  // The highest commit mark, or 0 in a marked restore.
 };
 
 // Why the running logs do not continue a copy as far as the register claims.

@@ -1,7 +1,7 @@
 """After `recover` without two members, a power loss waits for them although they run.
 
 Trigger: all nodes stop. The logs and one member start with old disks, and two members stay down.
-`recover --accept-data-loss` resumes the service. All nodes stop again, and all nine start.
+`recover --accept-plan` resumes the service. All nodes stop again, and all nine start.
 With CONTROL=1 no disk is old, so the two members have no abandoned commit.
 """
 
@@ -9,6 +9,7 @@ import time
 
 from harness import Cluster, Outcome, poll_until, run_scenario
 from support_operator_fleet import IS_CONTROL, Fleet
+from support_operator_restore import accept_plan
 
 RESTORED_INDEXES = () if IS_CONTROL else (3, 4, 5, 6)
 
@@ -28,7 +29,7 @@ def run_test(cluster: Cluster) -> Outcome:
     cluster.restore_snapshots(snapshots)
     fleet.start_nodes(range(7))
     time.sleep(10)
-    cluster.run_command("recover", "--accept-data-loss")
+    accept_plan(cluster)
     cluster.try_statements("set later 1").check_returncode()
     time.sleep(10)
     cluster.kill_nodes(list(cluster.nodes))

@@ -47,6 +47,10 @@ class AbsentTeam : public ForcedRecovery {
     const RecoverOutcome outcome =
         cluster->run(run_recover_command(*cluster, {.is_data_loss_accepted = true}), 300s);
     ASSERT_EQ(describe(outcome.status), "ok");
+    expect_service_of_other_team();
+  }
+
+  void expect_service_of_other_team() {
     cluster->reopen_database();
     const Values values = read_values();
     EXPECT_EQ(values.at("default"), "unavailable");
@@ -175,6 +179,24 @@ TEST_F(AbsentTeam, PlanAfterCommitMarksNeedsTheIdOfTheLoss) {
   EXPECT_GT(plan.losses.back().last_committed_version, plan.newest_version);
 }
 
+TEST_F(AbsentTeam, PlanDuringTheWaitForATeamCountsCommitMarks) {
+  restart_with_old_members(1, 0s);
+  expect_advice();
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, false));
+  ASSERT_NE(plan.find_unaccepted_loss({}), nullptr);
+  EXPECT_GT(plan.losses.back().last_committed_version, plan.newest_version);
+  const RecoverOutcome outcome =
+      cluster->run(run_recover_command(*cluster, {.is_data_loss_accepted = true}), 300s);
+  EXPECT_FALSE(outcome.status.is_ok());
+  expect_commit_after_return();
+}
+
+TEST_F(AbsentTeam, IdOfTheMarkedLossEndsTheWaitForATeam) {
+  restart_with_old_members(1, 0s);
+  ASSERT_EQ(describe(run_recover()), "ok");
+  EXPECT_EQ(read_values().at("default"), "old");
+}
+
 using OldMajorityKnownIssue = AbsentTeam;
 
 // The running disks equal those after a power loss at the time of the snapshots.
@@ -261,7 +283,17 @@ TEST_F(AbsentTeam, RecoverResumesTheOthersAndTheTeamReturnsWithItsCommit) {
 
 TEST_F(AbsentTeam, RecoverFromOldLogsKeepsTheCopiesOfTheTeamForASecondPlan) {
   restart_without_team(/*are_logs_old=*/true);
-  resume_other_team();
+  const RecoveryPlan plan = *cluster->run(fetch_recovery_plan(*cluster, false));
+  ASSERT_NE(plan.find_unaccepted_loss({}), nullptr);
+  const RecoverOptions options{.is_data_loss_accepted = true,
+                               .accepted_losses = {plan.losses.back().id}};
+  const RecoverOutcome outcome = cluster->run(run_recover_command(*cluster, options), 300s);
+  ASSERT_TRUE(outcome.is_applied);
+  // With a loss id, the command also reports the unaccepted loss of the absent team as an error.
+  EXPECT_EQ(describe(outcome.status), "operation_failed");
+  ASSERT_EQ(outcome.losses.size(), 1U);
+  EXPECT_TRUE(outcome.losses[0].is_team_down);
+  expect_service_of_other_team();
   start_members();
   EXPECT_EQ(read_values().at("default"), "unavailable");
   accept_losses();

@@ -73,6 +73,10 @@ class InventoryCollector {
         std::max(has_known_loss ? committed_version : 0,
                  find_suspected_version(context_, fence, point)),
         point.is_continuous ? point.recovery_version : point.max_acknowledged_version};
+    // The snapshots of a marked restore are staggered, so their marks may exceed complete logs.
+    if (!state_.history.lineage.has_pending_restore())
+      inventory_.generation_end->marked_version =
+          find_marked_version(context_.registry, generation);
   }
 
   Task<RecoveryPlan> make_plan() {
