@@ -61,7 +61,7 @@ test-sanitizers: build $(VENV)
 	cmake --build build/sanitize --parallel $(JOBS) --target cirruskv-sim fdb_c unit_tests fuzzers
 	ctest --test-dir build/sanitize --parallel $(JOBS) --output-on-failure
 	build/sanitize/bin/cirruskv-sim --seeds $(SANITIZER_SEEDS) --jobs $(JOBS)
-	printf '%s\n' $(FUZZERS) | xargs -P $(JOBS) -I {} build/sanitize/bin/{} $(FUZZ_OPTIONS) \
+	printf '%s\n' $(FUZZERS) | xargs -P $(JOBS) -I {} env build/sanitize/bin/{} $(FUZZ_OPTIONS) \
 	  $(FIXED_FUZZ_OPTIONS) -verbosity=0 -artifact_prefix=build/sanitize/{}-
 	test -f build/thread/build.ninja || cmake --preset thread
 	cmake --build build/thread --parallel $(JOBS) --target fdb_c
