@@ -123,6 +123,7 @@ Each file records one design decision: the problem, the options with their measu
 - [The baseline, and the comparison with FoundationDB](baseline.md)
 - [Calibrating the simulator's cost model](cost-model.md)
 - [What the fixes since 0.2.0 cost in throughput and recovery time](cost-of-fixes.md)
+- [What the last fixes of 0.5.0 cost, and the hot key](cost-of-the-last-fixes.md)
 - [Scaling to a fleet](fleet.md)
 - [Where the time goes on the fleet](where-the-time-goes.md)
 - [Measuring FoundationDB with the same client code](measuring-foundationdb.md)

@@ -51,7 +51,7 @@ In memory, each run had a new cluster from `local start -- --memory 4GiB`, and t
 | `hot-range`, 4 s, commits/s | 18,039; 18,149; 19,205 | 21,917; 18,932; 14,877 | **14,263; 16,068; 13,762** |
 | Its longest gap (ms) | 4-6 | 4-54 | 23-39 |
 
-**The hot key's median is 25% below that of 0.4.0, for an unknown reason.** 357cd744 was not in this comparison, so the cause may precede the speed changes.
+**The hot key's median is 25% below that of 0.4.0.** [Later runs](cost-of-the-last-fixes.md#the-hot-key) did not repeat that on a new cluster. 357cd744 was not in this comparison, so the cause may precede the speed changes.
 Among those, the deferred input of proxies and clients is the first suspect, because the simulator does not model it and showed no loss.
 
 ## The request interval

@@ -9,6 +9,7 @@ otherwise. Paths are below `src/`.
 |---|---|
 | With a client of 0.2.0, reads of the tenant map add no conflict (seen). | The guarantees require a client of 0.3.0 or later. |
 | A node that is silent for over 4.5 s gets a handshake from each TLS client. | The [benchmark](bugs/bug-slow-node-gets-handshake-storm.md#open) depends on CPU time. Neither that fix nor [the second link check](bugs/bug-link-that-is-silent-once-ends-generation.md) has run on the fleet. |
+| With old logs and a whole absent team, `recover` advises only the command that gives up that team's rows. | [The manual names the safer one](bugs/bug-plan-ignores-commit-marks.md). It was found too late for a fix. |
 | If most zones share a wrong clock, `status` blames the others. | No comparison can tell which are right. |
 | A power loss zeroed a cluster file on ext4 with `data=writeback` (seen once). | [Fixed](bugs/bug-replaced-file-is-zeroed-on-ext4-writeback.md), unless the process is also killed between the rename and the directory sync. |
 
@@ -31,11 +32,17 @@ otherwise. Paths are below `src/`.
   The probable cause is the retirement's write of the register: until its next heartbeat, a coordinator `has not stored the current cluster state`. A poll of `status` showed that line once, as a recovery began.
 - After five partitions, three commit proxies stayed on two of seven stateless nodes for over 65 s (seen once). A penalty outranks contention in the placement.
 - A member that has not persisted its first version cannot report one, so a power loss with a dead teammate then needs `recover`.
+- A running member with a later epoch or an unrelated incarnation still counts as absent after a power loss. The probe of `backup start` may delete a running writer's temporary file.
+- In 9 of 491 model cases, a first claiming read returned rows of other consumers (seen; 154 of 1,089 before its fixes). Each had newer or self-cleared rows, and should cost only a conflict.
+- 30% packet loss in an availability zone plus a lost machine stopped commits for 2.5 and 2.6 s on loaded cores (seen).
+- A transaction took up to 148 s on saturated cores, probably behind a hot key (seen once). Logs may fill in the 15 s before a slow member is suspected.
+- After killed copy commands, full replication took 56 s in an upgrade (seen once). Python subinterpreters were not tried with several network threads.
 
 ## Failing seeds
 
 | Seed | Failure | Cause |
 |---|---|---|
+| 740004858 at 69157a11 | A rebuilt member is 44 s behind at the deadline. | It opened its copy only after 66 s, and then replayed its spool at 1.5 times the rate of the writes, always waiting for memory. It was still advancing. Why it was that slow is not known. |
 | 940005835 at 2f2c4277 | A transaction takes 1.016 s during another tenant's flood; the limit is 1 s. | Each proxy grants its base credit before it knows the rate of a very slow team: [analysis](bugs/bug-three-seeds-of-0.3.0.md). |
 
 ## Fixes that no independent model has tried to break

@@ -6,3 +6,4 @@
 - **Fix:** once an attempt that has passed the backlog is throttled, no other attempt passes until that backlog ends (`QuotaQueue::record_failed_pass`).
 - **Tests:** `QuotaScenario.RetriesWithoutOnErrorFinishAtTheReadQuota` finishes 218 of 300 simulated transactions, and 76 without the fix. `new_transactions_pass_quota_backlog.py` finished 85 of 125. Both runs of the script were on a loaded machine.
 - **Cost:** if a client also runs transactions that begin with a point read and are then throttled, its single point reads can wait for the backlog again.
+- **Open:** a second model measured that cost: up to 4.2 s at 1 MB/s, also with `on_error` (`point_reads_wait_for_quota_backlog`). Before any of these fixes it was 11.7 s in a similar run. It was found too late to test another change.

@@ -11,3 +11,4 @@
 - **Tests:** `AbsentTeam.PlanDuringTheWaitForATeamCountsCommitMarks`, `AbsentTeam.IdOfTheMarkedLossEndsTheWaitForATeam`, and the script `plan_ignores_commit_marks`.
   `AbsentTeam.RecoverFromOldLogsKeepsTheCopiesOfTheTeamForASecondPlan` and the script `returned_members_block_power_loss` relied on the bug, and now pass an id.
 - **Cost:** One more id, even if the marked versions held no transaction. As with any id, `recover` then exits 1 after it has applied the plan if a whole team stays down.
+- **Open:** With a whole absent team, the command prints only the advice with both ids, which empties that team's tenants. The id of the marked loss alone keeps their rows (2 of 2 runs of a testing model). The manual says so; the command should too.

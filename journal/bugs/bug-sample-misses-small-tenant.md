@@ -7,3 +7,4 @@
   The first try still let the periodic estimate release an idle refused tenant; the test showed it.
 - **Test:** `QuotaScenario.SamplingErrorAdmitsNoInsertOfASmallTenantAboveItsQuota`. Without the fix, 8 of its 20 tenants insert after 1 s.
 - **Cost:** Each measurement of such a tenant reads its rows, within the existing 32 MiB for each check. A larger quota still has the sampling error.
+- **Open:** At a quota of exactly 256 KiB, a second model saw 1 and 3 of 100 tenants with 1.5 times that size insert after 5 s; with twice the size, none did (`sampling_admits_inserts_above_small_quota`). The script passes by chance at times. It was found too late for a fix.
