@@ -57,10 +57,11 @@ Every group ran once on 7b1524f3, on a loaded machine. Four small changes of the
 
 | Check | Result |
 |---|---|
+| `.ci/run` | It passed on d4d6f8fc in 35 minutes. Only this file has changed since. |
 | Records against the promises | On 1350caaf, six histories with 484,032 attempts and 244 faults, four runs of the services, and 14 restarts of all nodes showed no unaccepted loss and no wrong answer. They cover durability, atomicity, isolation, errors, and parts of the clients, feeds, expiry, queues and recovery, but **not every promise:** no time bound, backup content, security, memory or upgrade. |
 | Each checker for 5 minutes, on 1350caaf | All 12 pass with their default options. `operator` with `DISASTERS=1` failed at 7b1524f3, probably because it expects the backup and expiry to resume after a restore of snapshots. |
-| 20,000 fresh seeds | **Not met.** Five failed among the first 5,000 or more at 69157a11: two for a bug of the backup, one for the growth of the coordinators, and one for a wrong check, all fixed. The fifth is [open](open-leads.md#failing-seeds). Seed 1148 then showed a regression, which is fixed. On the final code, 1 to 2,000 pass. |
-| All seeded bugs | **Not met on the final code.** [493 of 503 ran](weakened-checks.md#seeded-bugs-that-survived) at 69157a11; 11 survivors got better tests, and one was removed. CI runs 24. |
+| 20,000 fresh seeds | **Not met.** Five failed among the first 5,000 or more at 69157a11: two for a bug of the backup, one for the growth of the coordinators, and one for a wrong check, all fixed. The fifth is [open](open-leads.md#failing-seeds). Seed 1148 then showed a regression, which is fixed. On the final code, 1 to 2,000 and 2,000 fresh ones pass. |
+| All seeded bugs | **Not met:** 487 of 506 ran on 1350caaf, and two survive: `skipped_member_keeps_its_retention_version` and `recovery_ignores_metadata_positions`. The commit marks probably mask the second. [An earlier run](weakened-checks.md#seeded-bugs-that-survived) had 12 survivors. CI runs 24. |
 | Stored data of the releases | At f9190dcf, 11 upgrades of data that 690f78b wrote before a kill kept all 54,766 commits. At 69157a11, so did six from cebbc8d4 and two from 7dbde59d, seven rolling upgrades passed, six of them with the library and the examples of 7dbde59d, and its backups restored. CI upgrades each format's archive, but builds no old release. |
 | The README in a fresh clone | `make build`, `make run` and the first transaction worked at f9190dcf. |
 | The guarantees against 0.4.0 | [Each wider limit](manual-review.md#limits-that-read-wider-than-in-040) is the recorded cost of a fix for a loss. One that was not is restored. |
