@@ -57,14 +57,14 @@ Every group ran once on 7b1524f3, on a loaded machine. Four small changes of the
 
 | Check | Result |
 |---|---|
-| `.ci/run` | It passed on d4d6f8fc in 35 minutes. Only this file has changed since. |
+| `.ci/run` | It passed on d4d6f8fc in 35 minutes. Only the journal has changed since. |
 | Records against the promises | On 1350caaf, six histories with 484,032 attempts and 244 faults, four runs of the services, and 14 restarts of all nodes showed no unaccepted loss and no wrong answer. They cover durability, atomicity, isolation, errors, and parts of the clients, feeds, expiry, queues and recovery, but **not every promise:** no time bound, backup content, security, memory or upgrade. |
 | Each checker for 5 minutes, on 1350caaf | All 12 pass with their default options. `operator` with `DISASTERS=1` failed at 7b1524f3, probably because it expects the backup and expiry to resume after a restore of snapshots. |
 | 20,000 fresh seeds | **Not met.** Five failed among the first 5,000 or more at 69157a11: two for a bug of the backup, one for the growth of the coordinators, and one for a wrong check, all fixed. The fifth is [open](open-leads.md#failing-seeds). Seed 1148 then showed a regression, which is fixed. On the final code, 1 to 2,000 and 2,000 fresh ones pass. |
 | All seeded bugs | **Not met:** 487 of 506 ran on 1350caaf, and two survive: `skipped_member_keeps_its_retention_version` and `recovery_ignores_metadata_positions`. The commit marks probably mask the second. [An earlier run](weakened-checks.md#seeded-bugs-that-survived) had 12 survivors. CI runs 24. |
 | Stored data of the releases | At f9190dcf, 11 upgrades of data that 690f78b wrote before a kill kept all 54,766 commits. At 69157a11, so did six from cebbc8d4 and two from 7dbde59d, seven rolling upgrades passed, six of them with the library and the examples of 7dbde59d, and its backups restored. CI upgrades each format's archive, but builds no old release. |
 | The README in a fresh clone | `make build`, `make run` and the first transaction worked at f9190dcf. |
-| The guarantees against 0.4.0 | [Each wider limit](manual-review.md#limits-that-read-wider-than-in-040) is the recorded cost of a fix for a loss. One that was not is restored. |
+| The guarantees against 0.4.0 | [Each wider limit](manual-review.md#limits-that-read-wider-than-in-040) is the recorded cost of a fix for a loss. One that was not is restored. The sentence that a wrong clock never loses data now excepts the limits of expiry; 0.4.0 stated those too, and contradicted itself. |
 
 ## Goals at the user's size
 
@@ -100,6 +100,8 @@ Nine are fixed. The other five are known issues: two for a flapping mount, two a
 
 - [The review of the weakened checks](weakened-checks.md) says which are restored, and which remain. Three repaired tests of seeded bugs call a function directly, and so cover less than their scenarios did.
 - `LogInvariants` [excuses damage in trimmed segments](bugs/bug-log-check-scans-trimmed-segment.md). `WitnessLayout.PacketLoss*` has no bound of 5 s, and its known issue now uses 30% loss.
+- The seeded bug `queued_deletion_loses_its_locks` is removed without a replacement, which a second model called weaker: its line matters if `synchronize()` takes over 2 s.
+- Three known issues have no expected-failure test: the remaining handshake storm, `status` with a wrong clock of most zones, and the advice of `recover`.
 - A known-issue script whose own wait times out counts as skipped.
 - Some new unit tests of recovery and backup were not run against the unfixed code.
 - The testers only read b8c2eed5, 466eab4f, 52b98995, 9ae1f7cc and 1fbfdb35, and did not reach the growth of the coordinators or the witness layout. No run had network latency, because the kernel lacks `netem`.

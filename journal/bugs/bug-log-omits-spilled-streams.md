@@ -6,3 +6,5 @@
 - **Fix:** It includes the streams of the spill files, and so waits until a restarted log has indexed those.
 - **Test:** `LogSpill.RestartedLogListsAStreamThatOnlyASpillFileHas`.
 - **Limit:** The plan's scan waits 2 s for a batch below the trim point, not the 10 s of a batch in a segment.
+
+**Cost:** Not measured.

@@ -5,3 +5,5 @@
 - **Cause:** both checked only the refusals for the team's own disks, and not `Team::is_blocking_trim`.
 - **Fix:** `status` has a problem with the remedy, and the metric counts the team.
 - **Test:** `SlowRebuild.IsNotNeededByTwoAbsentMembersWhoseTeamRefusesGrowth`.
+
+**Cost:** Not measured.
